@@ -46,6 +46,7 @@ public final class FakeSite implements AutoCloseable {
     private boolean rejectsDuplicates;
     private int maxBodySize = Integer.MAX_VALUE;
     private boolean isAvailable = true;
+    private int dryRunCount;
     private final List<SenderReport> senderReports = new ArrayList<>();
 
     public URI getUrl() {
@@ -59,6 +60,10 @@ public final class FakeSite implements AutoCloseable {
     /** Calls {@code faults} once for each batch request. */
     public synchronized void setFaults(Supplier<Fault> faults) {
         this.faults = faults;
+    }
+
+    public synchronized int getDryRunCount() {
+        return dryRunCount;
     }
 
     public synchronized List<SenderReport> getSenderReports() {
@@ -109,6 +114,7 @@ public final class FakeSite implements AutoCloseable {
         if (exchange.getRequestMethod().equals("PUT")) {
             senderReports.add(Json.MAPPER.readValue(bytes, SenderReport.class));
         }
+        dryRunCount += exchange.getRequestURI().toString().endsWith("&dry_run=true") ? 1 : 0;
         if (exchange.getRequestURI().toString().matches("/v1/senders/.*|.*&dry_run=true")) {
             FakeServer.sendJson(exchange, 200, Map.of());
             return;

@@ -28,11 +28,16 @@ enum ColumnSyntax {
     /** A final {@code ?-} is usually the delimiter of {@code $uri?$args} and an unset query. */
     QUERY("(?:[^ ?]++|\\?(?!-(?:[\\s\"|,;]|$)))*+", ".*"),
     REFERER("[a-z-]++://\\S*+|-?", ".*"),
+    CONTENT_TYPE("[\\w.+-]++/[\\w.+-]++(?:; ?[\\w-]++=[^\\s|,;]*+)*+|-?", ".*"),
     TEXT_WITHOUT_SPACES("[^ ]*+", ".*"),
     TEXT(".*");
 
     private static final Set<ColumnSyntax> SINGLE_WORDS =
             EnumSet.of(STATUS, NUMBER, WORD, SCHEME, HOST, METHOD, PROTOCOL, ADDRESS, ISO_TIME, LOCAL_TIME);
+    /** Words can shift through these columns without becoming impossible. */
+    private static final Set<ColumnSyntax> ARBITRARY_WORDS =
+            EnumSet.of(WORD, WORD_LIST, FORWARDED_FOR, HOST, SERVER_NAME, QUERY, REFERER, CONTENT_TYPE, TEXT);
+
     private static final Pattern WORD_DELIMITER = Pattern.compile("[\\s|,;]");
 
     private static final class Fragments {
@@ -77,7 +82,16 @@ enum ColumnSyntax {
         } else if (pattern.isDecodedUri(column)) {
             return pattern.literals().get(column + 1).equals("?") ? DECODED_URI_BEFORE_QUERY : DECODED_URI;
         }
-        String name = pattern.variables().get(column);
+        ColumnSyntax syntax = findByName(pattern.variables().get(column));
+        return syntax == TEXT
+                        && pattern.endsWithWords()
+                        && pattern.isFollowedBySpace(column)
+                        && !competesWithUri(pattern, column)
+                ? TEXT_WITHOUT_SPACES
+                : syntax;
+    }
+
+    private static ColumnSyntax findByName(String name) {
         return switch (name) {
             case "status" -> STATUS;
             case "body_bytes_sent",
@@ -119,17 +133,23 @@ enum ColumnSyntax {
             case "request_uri" -> TARGET;
             case "http_referer" -> REFERER;
             case "args", "query_string" -> QUERY;
-            default ->
-                pattern.endsWithWords() && pattern.isFollowedBySpace(column) && !competesWithUri(pattern, column)
-                        ? TEXT_WITHOUT_SPACES
-                        : TEXT;
+            case "content_type", "http_content_type", "sent_http_content_type", "upstream_http_content_type" ->
+                CONTENT_TYPE;
+            default -> TEXT;
         };
     }
 
     /** Returns true if a decoded URI would take the surplus words of {@code column}, because the next one takes none. */
     private static boolean competesWithUri(LinePattern pattern, int column) {
-        return column > 0
-                && pattern.isDecodedUri(column - 1)
+        int previous = column - 1;
+        while (previous >= 0
+                && !pattern.isDecodedUri(previous)
+                && !pattern.isQuoted(previous)
+                && ARBITRARY_WORDS.contains(findByName(pattern.variables().get(previous)))) {
+            previous--;
+        }
+        return previous >= 0
+                && pattern.isDecodedUri(previous)
                 && column + 2 < pattern.variables().size()
                 && (pattern.isQuoted(column + 1) || forColumn(pattern, column + 1) != TEXT_WITHOUT_SPACES);
     }

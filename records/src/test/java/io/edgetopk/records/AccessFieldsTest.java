@@ -180,6 +180,19 @@ class AccessFieldsTest {
         assertThat(rows).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            $host $sent_http_content_type       | h text/html; charset=utf-8 | /a
+            $http_range $sent_http_content_type | - text/html; charset=utf-8 | /a
+            $args $sent_http_content_type       | - text/html; charset=utf-8 | /a
+            $host $custom                       | h two words                | AMBIGUOUS_COLUMNS
+            $first $second                      | - two words                | AMBIGUOUS_COLUMNS
+            """)
+    void wordsOfALaterColumnAreNoPartOfTheUri(String variables, String values, String expected) {
+        LogFormat format = createFormat("$uri " + variables + " $body_bytes_sent $http_user_agent");
+        assertThat(readText(format, "/a " + values + " 4 curl/8.0")).containsExactly(expected);
+    }
+
     @Test
     void durationIsAddedToTheTimeField() {
         LogFormat format = LogFormat.fromParameters(

@@ -96,6 +96,19 @@ final class BatchSender {
         return state.producerId();
     }
 
+    /** Returns the options with which lines were last counted. */
+    @Nullable
+    String getFormat() {
+        return state.format();
+    }
+
+    /** Takes the options of the log that this source continues, which then are not new. */
+    void inheritFormat(@Nullable String format) {
+        if (!isStateSaved) {
+            state = new State(source, format, state.producerId(), state.sequence(), state.cursors());
+        }
+    }
+
     void reportChangedFormat() {
         if (state.format() != null && !state.format().equals(settings.format().toQuery())) {
             settings.reportNotice(source

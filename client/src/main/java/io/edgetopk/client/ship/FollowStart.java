@@ -29,8 +29,7 @@ final class FollowStart {
     FollowStart(SenderFactory factory, Path path) throws IOException {
         this.settings = factory.settings();
         this.path = path;
-        urlStates = new StateDirectory(
-                settings.stateDirectory(), "url " + factory.site().getUrl());
+        urlStates = factory.openUrlStateDirectory();
         startFile = new StateFile(urlStates.resolveFollowFile(path, settings.startsAtEnd() ? ".end" : ".start"), "");
         logIdFile = urlStates.resolveFollowFile(path, ".log-id");
     }

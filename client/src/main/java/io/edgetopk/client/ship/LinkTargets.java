@@ -10,22 +10,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The saved real paths of a {@link DirectoryLink}, one a line: the one that was followed last, and those that the link has
- * had since, which still have to be shipped. Not thread-safe.
+ * had since, which still have to be shipped. Thread-safe.
  */
 final class LinkTargets {
+    private final DirectoryLink link;
     private final Path file;
     private final List<Path> pendingPaths = new ArrayList<>();
     private @Nullable Path followedPath;
     private List<@Nullable Object> lastObservation = List.of();
 
-    LinkTargets(DirectoryLink link, StateDirectory states) throws IOException {
-        file = states.resolveFollowFile(link.givenPath().toAbsolutePath(), ".target");
+    LinkTargets(DirectoryLink link, SenderFactory factory) throws IOException {
+        this.link = link;
+        file = factory.openUrlStateDirectory()
+                .resolveFollowFile(link.givenPath().toAbsolutePath(), ".target");
         if (Files.exists(file)) {
             Files.readAllLines(file).forEach(line -> pendingPaths.add(Path.of(line)));
             followedPath = pendingPaths.remove(0);
@@ -59,37 +63,50 @@ final class LinkTargets {
         return result;
     }
 
-    @Nullable
-    Path getFollowedPath() {
+    DirectoryLink getLink() {
+        return link;
+    }
+
+    synchronized @Nullable Path getFollowedPath() {
         return followedPath;
     }
 
-    List<Path> listPendingPaths() {
+    synchronized List<Path> listPendingPaths() {
         return List.copyOf(pendingPaths);
     }
 
-    /** If {@code path} is another one, the pending paths must have been shipped. */
-    void saveFollowedPath(Path path) throws IOException {
+    /** The pending paths before {@code path} must have been shipped. */
+    synchronized void saveFollowedPath(Path path) throws IOException {
         if (!path.equals(followedPath)) {
             followedPath = path;
-            clearPendingPaths();
+            pendingPaths.subList(0, pendingPaths.indexOf(path) + 1).clear();
+            savePaths();
         }
     }
 
-    void addPendingPath(Path path) throws IOException {
-        if (!pendingPaths.contains(path)) {
+    /** Saves the link's present target as pending, unless it has no log or is followed already. */
+    void recordTarget(Set<Path> followedPaths) throws IOException {
+        Path target = link.findExistingTarget();
+        if (target != null && !followedPaths.contains(target)) {
+            addPendingPath(target);
+        }
+    }
+
+    synchronized void addPendingPath(Path path) throws IOException {
+        if (followedPath != null && !path.equals(followedPath) && !pendingPaths.contains(path)) {
             pendingPaths.add(path);
             savePaths();
         }
     }
 
-    void clearPendingPaths() throws IOException {
-        pendingPaths.clear();
-        savePaths();
+    synchronized void removePendingPaths(List<Path> paths) throws IOException {
+        if (pendingPaths.removeAll(paths)) {
+            savePaths();
+        }
     }
 
     /** Returns whether the link has moved to {@code target}, or a log that it has left was written, since the last call. */
-    boolean detectChange(@Nullable Path target) throws IOException {
+    synchronized boolean detectChange(@Nullable Path target) throws IOException {
         List<@Nullable Object> observation = new ArrayList<>();
         observation.add(target);
         for (Path path : pendingPaths) {

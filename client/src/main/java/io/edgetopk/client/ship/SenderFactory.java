@@ -15,6 +15,11 @@ record SenderFactory(SiteClient site, ShipSettings settings, ShipStatistics stat
         return new StateDirectory(settings.stateDirectory(), site.getStatus().logId());
     }
 
+    /** Names files by the site's URL, which is known while the site is unavailable. */
+    StateDirectory openUrlStateDirectory() throws IOException {
+        return new StateDirectory(settings.stateDirectory(), "url " + site.getUrl());
+    }
+
     BatchSender createSender(String source, @Nullable StateFile stateFile) {
         return new BatchSender(site, source, stateFile, settings, statistics);
     }

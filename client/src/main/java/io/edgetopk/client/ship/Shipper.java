@@ -2,7 +2,6 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.records.BinaryFormats;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -53,7 +54,7 @@ public final class Shipper {
     /** The share of {@code path} that has been read, from 0 to 1. */
     public record Progress(Path path, double fraction) {}
 
-    private interface FollowerTask {
+    interface FollowerTask {
         void run(FileFollower follower, BatchSender sender) throws IOException;
     }
 
@@ -114,6 +115,14 @@ public final class Shipper {
         if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
         }
+        var targets = new LinkTargets(new DirectoryLink(givenPath), factory);
+        Path previousPath = targets.getFollowedPath();
+        if (!again
+                && previousPath != null
+                && (!previousPath.equals(path) || !targets.listPendingPaths().isEmpty())) {
+            finishMovedLink(states, targets, path);
+            return 0;
+        }
         try (LogFile file = LogFile.open(status)) {
             Path followedPath;
             try (Closeable unused = states.lockPath(path)) {
@@ -142,13 +151,27 @@ public final class Shipper {
         }
     }
 
+    /** Ships the rest of each log that a followed link has had since it was last followed. */
+    private void finishMovedLink(StateDirectory states, LinkTargets targets, Path path) throws IOException {
+        progress = Optional::empty;
+        var transition = new LinkTransition(this, factory, states, new HashSet<>(Set.of(path)));
+        transition.finishPreviousTargets(targets, path, false);
+        runFollower(
+                states, path, Objects.requireNonNullElse(transition.getCursors(), List.of()), (follower, sender) -> {
+                    transition.configureFollower(follower, sender);
+                    finishFollowing(follower, sender);
+                    targets.saveFollowedPath(path);
+                    transition.finishPendingTargets(targets, follower, sender);
+                });
+    }
+
     /** The log is now shipped to its end, so the site should no longer miss its follower. */
     private void finishFollowing(FileFollower follower, BatchSender sender) throws IOException {
         follower.readToEnd();
         forgetSender(sender);
     }
 
-    private void forgetSender(BatchSender sender) throws IOException {
+    void forgetSender(BatchSender sender) throws IOException {
         try {
             factory.site().forgetSender(sender.getProducerId());
         } catch (ApiException e) {
@@ -168,23 +191,35 @@ public final class Shipper {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
-            givenPathsByPath.forEach((path, givenPath) -> {
+            var allTargets = new ArrayList<LinkTargets>();
+            for (Map.Entry<Path, Path> entry : givenPathsByPath.entrySet()) {
+                var targets = new LinkTargets(new DirectoryLink(entry.getValue()), factory);
+                targets.addPendingPath(entry.getKey());
+                allTargets.add(targets);
                 var unused = tasks.submit(() -> {
-                    followFile(new DirectoryLink(givenPath), path);
-                    return path;
+                    followFile(targets, entry.getKey());
+                    return entry.getKey();
                 });
-            });
-            waitForFollowers(tasks, givenPathsByPath.size());
+            }
+            waitForFollowers(tasks, allTargets);
         } finally {
             requestStop();
             executor.shutdownNow();
         }
     }
 
-    private static void waitForFollowers(CompletionService<Path> tasks, int taskCount) throws IOException {
+    /** Watches the directory links meanwhile, as a follower's thread is blocked while the site is unavailable. */
+    private void waitForFollowers(CompletionService<Path> tasks, List<LinkTargets> allTargets) throws IOException {
         try {
-            for (int i = 0; i < taskCount; i++) {
-                tasks.take().get();
+            for (int runningCount = allTargets.size(); runningCount > 0; ) {
+                Future<Path> task = tasks.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                if (task != null) {
+                    task.get();
+                    runningCount--;
+                }
+                for (LinkTargets targets : allTargets) {
+                    targets.recordTarget(claimedPaths);
+                }
             }
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException failure) {
@@ -197,13 +232,13 @@ public final class Shipper {
     }
 
     /** {@code firstPath} is claimed for this call. */
-    private void followFile(DirectoryLink link, Path firstPath) throws IOException {
+    private void followFile(LinkTargets targets, Path firstPath) throws IOException {
         Path path = firstPath;
         try {
-            Path nextPath = followUntilMoved(link, path, false);
+            Path nextPath = followUntilMoved(targets, path, false);
             while (nextPath != null) {
                 path = nextPath;
-                nextPath = followUntilMoved(link, path, true);
+                nextPath = followUntilMoved(targets, path, true);
             }
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
@@ -211,101 +246,38 @@ public final class Shipper {
     }
 
     /** Returns the link's next target, which is claimed, or null after a stop. */
-    private @Nullable Path followUntilMoved(DirectoryLink link, Path path, boolean isPreviousPathClaimed)
+    private @Nullable Path followUntilMoved(LinkTargets targets, Path path, boolean isPreviousPathClaimed)
             throws IOException {
         var start = new FollowStart(factory, path);
         start.recordFiles();
+        if (targets.getFollowedPath() == null) {
+            targets.saveFollowedPath(path);
+        }
         StateDirectory states = factory.openStateDirectory();
-        var targets = new LinkTargets(link, states);
-        Path previousPath = targets.getFollowedPath();
-        List<FileCursor> otherCursors = previousPath == null || previousPath.equals(path)
-                ? null
-                : finishPendingTargets(states, targets, path, leaveTarget(states, previousPath, isPreviousPathClaimed));
+        var transition = new LinkTransition(this, factory, states, claimedPaths);
+        transition.finishPreviousTargets(targets, path, isPreviousPathClaimed);
+        List<FileCursor> otherCursors = transition.getCursors();
         var nextPath = new AtomicReference<@Nullable Path>();
         runFollower(states, path, otherCursors == null ? start.loadCursors() : otherCursors, (follower, sender) -> {
-            follower.setOtherCursors(Objects.requireNonNullElse(otherCursors, List.of()));
+            transition.configureFollower(follower, sender);
             while (follower.hasUnsavedStart() && stopSignal.getCount() > 0) {
                 pollFollower(follower, path);
             }
             if (!follower.hasUnsavedStart()) {
                 start.complete(states);
                 targets.saveFollowedPath(path);
-                nextPath.set(pollUntilStopped(link, states, targets, path, follower, sender));
+                nextPath.set(pollUntilStopped(transition, targets, path, follower, sender));
             }
         });
         return nextPath.get();
     }
 
-    /** Returns the cursors of the log that a link has left, as the next target can be a copy, or null if it has no state. */
-    private @Nullable List<FileCursor> leaveTarget(StateDirectory states, Path path, boolean isClaimed)
-            throws IOException {
-        StateFile.Content content = states.getFollowState(path).load();
-        if (!claimedPaths.add(path) && !isClaimed) { // The thread of another link follows it.
-            return content == null || content.confirmed() == null
-                    ? null
-                    : convertForOtherTarget(content.confirmed().cursors());
-        }
-        List<FileCursor> cursors = content == null ? null : finishTarget(states, path, List.of());
-        claimedPaths.remove(path);
-        return cursors;
-    }
-
-    /** Ships the targets that a link left before they were followed. Returns their cursors and {@code otherCursors}. */
-    private @Nullable List<FileCursor> finishPendingTargets(
-            StateDirectory states, LinkTargets targets, Path currentPath, @Nullable List<FileCursor> otherCursors)
-            throws IOException {
-        List<FileCursor> cursors = otherCursors;
-        for (Path path : targets.listPendingPaths()) {
-            if (!path.equals(currentPath) && claimedPaths.add(path)) {
-                cursors = finishTarget(states, path, Objects.requireNonNullElse(cursors, List.of()));
-                claimedPaths.remove(path);
-            }
-        }
-        return cursors;
-    }
-
-    /** Ships the rest of a log that a link has left. Returns its cursors, and the other generations of {@code otherCursors}. */
-    private List<FileCursor> finishTarget(StateDirectory states, Path path, List<FileCursor> otherCursors)
-            throws IOException {
-        factory.settings().reportNotice("the directory's link has moved away from " + path);
-        boolean exists = Files.exists(path.resolveSibling("."));
-        var cursors = new ArrayList<FileCursor>();
-        runFollower(states, path, otherCursors, (follower, sender) -> {
-            follower.setOtherCursors(otherCursors);
-            if (exists) {
-                follower.readToEnd();
-            }
-            forgetSender(sender);
-            cursors.addAll(exists ? convertForOtherTarget(follower.listCursors()) : follower.listCursors());
-        });
-        List<FileCursor> earlierCursors = otherCursors.stream()
-                .filter(other -> cursors.stream()
-                        .noneMatch(cursor -> cursor.position()
-                                .head()
-                                .startsWith(other.position().head())))
-                .toList();
-        cursors.addAll(0, convertForOtherTarget(earlierCursors));
-        return cursors;
-    }
-
-    private static List<FileCursor> convertForOtherTarget(List<FileCursor> cursors) {
-        return cursors.stream()
-                .filter(cursor -> cursor.position().hasContent())
-                .map(cursor -> cursor.kind() == Kind.LIVE ? cursor.withKind(Kind.MISSING) : cursor)
-                .toList();
-    }
-
     /**
-     * Returns null after a stop. Claims and returns another target of {@code link} once that has had a log, and this
+     * Returns null after a stop. Claims and returns another target of the link once that has had a log, and this
      * log no writes, for the time in which a rotated file gets late writes.
      */
     private @Nullable Path pollUntilStopped(
-            DirectoryLink link,
-            StateDirectory states,
-            LinkTargets targets,
-            Path path,
-            FileFollower follower,
-            BatchSender sender)
+            LinkTransition transition, LinkTargets targets, Path path, FileFollower follower, BatchSender sender)
             throws IOException {
         var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
@@ -315,7 +287,7 @@ public final class Shipper {
             long waitNs = factory.settings().rotationWait().toNanos();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
-                Path target = link.findExistingTarget();
+                Path target = targets.getLink().findExistingTarget();
                 Path nextPath = target == null || claimedPaths.contains(target) ? null : target;
                 if (nextPath != null) {
                     targets.addPendingPath(nextPath);
@@ -336,8 +308,7 @@ public final class Shipper {
                         && target != null
                         && !isBehind
                         && !targets.listPendingPaths().isEmpty()) {
-                    finishPendingTargets(states, targets, path, convertForOtherTarget(follower.listCursors()));
-                    targets.clearPendingPaths();
+                    transition.finishPendingTargets(targets, follower, sender);
                 }
                 backlogSizes.put(path, follower.getBacklogSize());
                 // If the directory was replaced by a link to itself, path leads to the same log as nextPath.
@@ -375,7 +346,7 @@ public final class Shipper {
     }
 
     /** Runs {@code task} on a follower that continues the saved state of {@code path}. */
-    private void runFollower(StateDirectory states, Path path, List<FileCursor> initialCursors, FollowerTask task)
+    void runFollower(StateDirectory states, Path path, List<FileCursor> initialCursors, FollowerTask task)
             throws IOException {
         try (Closeable unused = states.lockPath(path)) {
             BatchSender sender = factory.createSender(path.toString(), states.getFollowState(path));

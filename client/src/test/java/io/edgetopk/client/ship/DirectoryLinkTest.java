@@ -1,7 +1,10 @@
 package io.edgetopk.client.ship;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A followed path whose directory is a link that a deployment moves. */
 class DirectoryLinkTest extends ShipTestBase {
@@ -254,6 +258,72 @@ class DirectoryLinkTest extends ShipTestBase {
         assertCounted(A + B + C);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shipsEachTargetOfAnOutage(boolean isFirstRun) throws Exception {
+        rotationWait = Duration.ZERO;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        if (isFirstRun) {
+            log.append(A);
+        } else {
+            appendAndFollow(A);
+        }
+        site.setAvailable(false);
+        var client = new SiteClient(
+                site.getUrl(),
+                ClientOptions.builder().retryTimeout(Duration.ofHours(1)).build());
+        shipper = new Shipper(
+                client,
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), rotationWait, false, notices::add));
+        FutureTask<Void> run = startShipper(List.of(link));
+        waitForSavedTarget();
+        for (String lines : List.of(B, C)) {
+            moveLink(link, Files.createDirectory(directory.resolve(lines.substring(0, 1))));
+            new TestLog(link.resolve("access.log")).append(lines);
+            waitForSavedTarget();
+        }
+        site.setAvailable(true);
+        waitForLines(run, A + B + C);
+        stopFollowing(run);
+        assertCounted(A + B + C);
+    }
+
+    @Test
+    void runWithoutFollowingFinishesThePreviousTarget() throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        appendAndFollow(A);
+        log.append(B);
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        new TestLog(link.resolve("access.log")).append(C);
+        for (int run = 0; run < 2; run++) {
+            configure("format=keys", false);
+            shipper.shipFile(link.resolve("access.log"), false);
+            assertCounted(A + B + C);
+        }
+    }
+
+    @Test
+    void optionsAreNotNewAtTheNextTarget() throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        appendAndFollow(A);
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        appendAndFollow(B);
+        assertThat(site.getDryRunCount()).isOne();
+    }
+
+    private void waitForSavedTarget() throws IOException {
+        String target = link.toRealPath().resolve("access.log").toString();
+        await().atMost(Duration.ofSeconds(100)).ignoreExceptions().until(() -> {
+            for (Path file : TestLog.listDirectory(directory.resolve("state"))) {
+                if (file.toString().endsWith(".target")
+                        && Files.readString(file).contains(target)) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
     /** Runs a follower until it has shipped {@code lines}, and returns them. */
     private String appendAndFollow(String lines) throws Exception {
         Files.writeString(link.resolve("access.log"), lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -273,6 +343,10 @@ class DirectoryLinkTest extends ShipTestBase {
 
     private FutureTask<Void> startFollowing(List<Path> directories) {
         configure("format=keys", startsAtEnd);
+        return startShipper(directories);
+    }
+
+    private FutureTask<Void> startShipper(List<Path> directories) {
         var run = new FutureTask<Void>(() -> {
             shipper.followFiles(
                     directories.stream().map(path -> path.resolve("access.log")).toList());
