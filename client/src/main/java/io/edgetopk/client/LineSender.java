@@ -2,7 +2,13 @@ package io.edgetopk.client;
 
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.records.ByteArrays;
+import io.edgetopk.records.LogFormat;
+import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.records.RecordHandler;
+import io.edgetopk.records.RecordReader;
+import io.edgetopk.records.Rejection;
 import java.io.IOException;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -62,10 +68,27 @@ final class LineSender {
             }
             // An earlier attempt can have been saved, under another limit or with other rankings.
             boolean wasSaved = !site.cancelBatch(null, producerId, ++sequence);
-            if (wasSaved || isInvalid) {
-                (wasSaved ? savedCount : rejectedCount).addAndGet(ByteArrays.count(lines, start + 1, end, '\n'));
+            if (wasSaved) {
+                countSavedLines(lines, start, end);
+            } else if (isInvalid) {
+                rejectedCount.addAndGet(ByteArrays.count(lines, start + 1, end, '\n'));
             }
             return wasSaved || isInvalid;
         }
+    }
+
+    /** The site's response is lost, so the lines are parsed as the site has parsed them. */
+    private void countSavedLines(byte[] lines, int start, int end) {
+        new RecordReader(LogFormat.fromQuery(query), List.of()).readLines(lines, start, end, new RecordHandler() {
+            @Override
+            public void handleRecord(int line, ParsedRecord record) {
+                savedCount.incrementAndGet();
+            }
+
+            @Override
+            public void handleRejection(int line, Rejection cause) {
+                rejectedCount.incrementAndGet();
+            }
+        });
     }
 }

@@ -8,6 +8,7 @@ import io.edgetopk.client.FakeSite.Fault;
 import io.edgetopk.client.api.IngestAck;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -91,6 +92,19 @@ class ProducerTest {
             assertThat(producer.getRejectedRecordCount()).isEqualTo(2);
         }
         assertThat(site.getKeys()).containsExactly("a/é");
+    }
+
+    @Test
+    void countsTheRejectedRecordsOfASavedBatchWhoseRetryIsTooLarge() throws IOException {
+        site.setFaults(() -> {
+            site.setFaults(() -> FakeSite.Fault.NONE);
+            site.setMaxBodySize(10);
+            return FakeSite.Fault.LOSE_ACK;
+        });
+        var sender = new LineSender(new SiteClient(site.getUrl(), OPTIONS), "format=json&key_field=url");
+        sender.sendLines("\n{\"url\":\"/a\"}\n{}\n".getBytes(StandardCharsets.UTF_8));
+        assertThat(site.getKeys()).containsExactly("/a");
+        assertThat(List.of(sender.getSavedCount(), sender.getRejectedCount())).containsExactly(1L, 1L);
     }
 
     @Test

@@ -12,7 +12,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,5 +94,20 @@ class SiteClientTest {
                     .isInstanceOf(ApiException.class)
                     .hasMessageContaining("HTTP 401 unauthorized");
         }
+    }
+
+    @Test
+    void retriesTheRequestThatRetiresASender() throws IOException {
+        var requestCount = new AtomicInteger();
+        try (var server = new FakeServer(exchange -> {
+            if (requestCount.incrementAndGet() == 1) {
+                FakeServer.sendError(exchange, 503, "unavailable");
+            } else {
+                FakeServer.sendJson(exchange, 200, Map.of());
+            }
+        })) {
+            new SiteClient(server.getUrl(), ClientOptions.createDefault()).forgetSender("ship-1");
+        }
+        assertThat(requestCount).hasValue(2);
     }
 }

@@ -9,14 +9,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Measures the NULs before the text of a file. After {@code copytruncate}, a writer without {@code O_APPEND} leaves as
- * many as it has ever written. The lengths are cached, so that a resolution that restarts need not read them again.
+ * many as it has ever written. The lengths are cached, so that a resolution takes less time than a rotation.
  */
 final class LeadingNuls {
     private static final byte[] NULS = new byte[1 << 17];
     private static final int MAX_CACHE_SIZE = 10_000;
-    private static final Map<FileVersion, Long> LENGTHS = new ConcurrentHashMap<>();
+    private static final Map<FileId, Long> LENGTHS = new ConcurrentHashMap<>();
 
-    private record FileVersion(long inode, long size, long createdNs, long modifiedNs) {}
+    private record FileId(long inode, long createdNs) {}
 
     private LeadingNuls() {}
 
@@ -34,27 +34,31 @@ final class LeadingNuls {
 
     /** Returns the offset of the first byte that is not NUL, or the file's size. */
     static long findTextOffset(FileStatus status, FileChannel channel) throws IOException {
-        ByteBuffer buffer = ByteBuffer.allocate(1);
-        if (channel.read(buffer, 0) <= 0 || buffer.get(0) != 0) {
+        if (!isNul(channel, 0)) {
             return 0;
         }
-        var version = new FileVersion(status.inode(), status.size(), status.createdNs(), status.modifiedNs());
-        // The file can have been truncated since status was read, which only adds NULs.
-        long offset = LENGTHS.getOrDefault(version, 0L);
-        buffer = ByteBuffer.allocate(NULS.length);
+        var id = new FileId(status.inode(), status.createdNs());
+        // A truncation only adds NULs, unless the writer has restarted. Its text then covers the offset, or ends before
+        // it.
+        long knownOffset = LENGTHS.getOrDefault(id, 1L);
+        long offset = isNul(channel, knownOffset - 1) ? knownOffset : 0;
+        ByteBuffer buffer = ByteBuffer.allocate(NULS.length);
         for (int count = channel.read(buffer, offset); count > 0; count = channel.read(buffer.clear(), offset)) {
             int nulCount = countNuls(buffer.array(), 0, count);
             offset += nulCount;
             if (nulCount < count) {
+                if (LENGTHS.size() >= MAX_CACHE_SIZE) {
+                    LENGTHS.clear();
+                }
+                LENGTHS.put(id, Math.max(1, offset));
                 break;
             }
         }
-        if (LENGTHS.size() >= MAX_CACHE_SIZE) {
-            LENGTHS.clear();
-        }
-        if (offset < status.size()) {
-            LENGTHS.put(version, offset);
-        }
         return offset;
+    }
+
+    private static boolean isNul(FileChannel channel, long offset) throws IOException {
+        ByteBuffer value = ByteBuffer.allocate(1);
+        return channel.read(value, offset) == 1 && value.get(0) == 0;
     }
 }

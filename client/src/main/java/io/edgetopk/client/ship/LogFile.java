@@ -101,7 +101,20 @@ final class LogFile implements Closeable {
 
     /** Returns a reader from {@code position}, which replaces the previous reader. An archive is decompressed so far. */
     LineReader createReader(ReadPosition position, LogFormat format) throws IOException {
-        ReadPosition start = position.hasContent() ? position : ReadPosition.START;
+        return openReader(position.hasContent() ? position : ReadPosition.START, format);
+    }
+
+    /** Like {@link #createReader}, but skips leading NULs, so that its positions can lack a checksum. */
+    LineReader createTextReader(ReadPosition position, LogFormat format) throws IOException {
+        return openReader(position.hasContent() ? position : findTextStart(Long.MAX_VALUE), format);
+    }
+
+    private ReadPosition findTextStart(long maxOffset) throws IOException {
+        long offset = Math.min(maxOffset, LeadingNuls.findTextOffset(status, channel));
+        return new ReadPosition(offset, 0, offset, "", "", 0, null);
+    }
+
+    private LineReader openReader(ReadPosition start, LogFormat format) throws IOException {
         readerInput.close();
         readerInput = openContent(start.offset());
         return new LineReader(readerInput::read, start, format);
@@ -201,10 +214,9 @@ final class LogFile implements Closeable {
     /** Reads from the start until {@code endOffset}, a head of {@code headLength} bytes, the end or a corruption. */
     private ReadPosition scanContent(long endOffset, int headLength) throws IOException {
         boolean needsChecksum = isCompressed() || headLength == Integer.MAX_VALUE;
-        long start = needsChecksum ? 0 : Math.min(endOffset, LeadingNuls.findTextOffset(status, channel));
-        var position = new ReadPosition(start, 0, start, "", "", 0, null);
+        ReadPosition position = needsChecksum ? ReadPosition.START : findTextStart(endOffset);
         byte[] buffer = new byte[SAMPLE_SIZE];
-        try (InputStream content = openContent(start)) {
+        try (InputStream content = openContent(position.offset())) {
             while (position.offset() < endOffset && position.head().length() < headLength) {
                 // A decoder discards the bytes of the read that reaches the end of an incomplete archive.
                 int length = position.offset() < SAMPLE_SIZE ? ReadPosition.FINGERPRINT_LENGTH : buffer.length;

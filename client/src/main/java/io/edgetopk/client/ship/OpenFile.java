@@ -36,7 +36,7 @@ final class OpenFile implements Closeable {
 
     LineReader getReader() throws IOException {
         if (reader == null) {
-            reader = content.createReader(startPosition, format);
+            reader = content.createTextReader(startPosition, format);
         }
         return reader;
     }

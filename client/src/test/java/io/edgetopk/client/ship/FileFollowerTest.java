@@ -2,12 +2,14 @@ package io.edgetopk.client.ship;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -233,6 +235,41 @@ class FileFollowerTest {
         assertCounted("a\nb\nc\nd\n");
     }
 
+    /** Reading them in each resolution takes longer than frequent rotations allow. */
+    @Test
+    void readsTheLeadingNulsOfEachFileOnce() throws IOException {
+        int nulCount = 16 << 20;
+        int rotationCount = 4;
+        log.writeAt(nulCount, "a\n");
+        assertCounted("a\n");
+        var expected = new StringBuilder("a\n");
+        long readSize = 0;
+        for (int rotation = 0; rotation < rotationCount; rotation++) {
+            log.rotateByCopy();
+            log.writeAt(nulCount + expected.length(), rotation + "\n");
+            long startSize = getThreadReadSize();
+            assertCounted(expected.append(rotation).append('\n').toString());
+            readSize += getThreadReadSize() - startSize;
+        }
+        assertThat(readSize).isLessThan(rotationCount * 3L * nulCount / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 2000})
+    void findsTheTextOfAWriterThatRestartedAtALowerOffset(int lineCount) throws IOException {
+        log.writeAt(1000, "a\n");
+        assertCounted("a\n");
+        log.rotateByCopy();
+        log.writeAt(100, "b\n".repeat(lineCount));
+        assertCounted("a\n" + "b\n".repeat(lineCount));
+    }
+
+    private static long getThreadReadSize() throws IOException {
+        Path counters = Path.of("/proc/thread-self/io");
+        assumeTrue(Files.isReadable(counters), "the kernel has no I/O accounting");
+        return Long.parseLong(Files.readAllLines(counters).get(0).replace("rchar: ", ""));
+    }
+
     @Test
     void countsTheUnterminatedLastLineOfARotatedFileOnceItIsIdle() throws IOException {
         createFollower(Duration.ZERO);
@@ -240,6 +277,20 @@ class FileFollowerTest {
         assertCounted("a\n");
         log.rotateByRename();
         assertCounted("a\nlast\n");
+    }
+
+    @Test
+    @Timeout(100)
+    void comparesListingsOfManyArchivesInLinearTime() throws IOException {
+        for (int index = 0; index < 10_000; index++) {
+            Files.createFile(log.getPath("-" + (2027000000 + index) + ".gz"));
+        }
+        RotationListing listing = RotationListing.read(log.getPath(""));
+        var threads = ManagementFactory.getThreadMXBean();
+        long startNs = threads.getCurrentThreadCpuTime();
+        assertThat(listing.hasSameFiles(listing)).isTrue();
+        assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNs))
+                .isLessThan(Duration.ofSeconds(5));
     }
 
     @Test
