@@ -17,6 +17,7 @@ import java.util.Set;
  */
 final class ContentSample implements RecordHandler {
     private static final int MIN_UNTIMED_RECORD_COUNT = 10;
+    private static final LogFormat LINES_FORMAT = LogFormat.fromQuery("format=keys&origin=file");
 
     private final String[] lines;
     private final Set<String> recordLines = new HashSet<>();
@@ -30,7 +31,10 @@ final class ContentSample implements RecordHandler {
     /** Parses the complete lines of {@code text}, which holds one byte a character. */
     static ContentSample parse(String text, LogFormat format) {
         var sample = new ContentSample(text);
-        new RecordReader(format, List.of()).readLines(text.getBytes(ISO_8859_1), 0, text.lastIndexOf('\n') + 1, sample);
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        boolean lacksHeader = format.hasHeader() && format.canContinueText(null, bytes, 0, bytes.length);
+        new RecordReader(lacksHeader ? LINES_FORMAT : format, List.of())
+                .readLines(bytes, 0, text.lastIndexOf('\n') + 1, sample);
         return sample;
     }
 

@@ -261,7 +261,7 @@ public final class Shipper {
         runFollower(states, path, otherCursors == null ? start.loadCursors() : otherCursors, (follower, sender) -> {
             transition.configureFollower(follower, sender);
             while (follower.hasUnsavedStart() && stopSignal.getCount() > 0) {
-                pollFollower(follower, path);
+                follower.poll();
             }
             if (!follower.hasUnsavedStart()) {
                 start.complete(states);

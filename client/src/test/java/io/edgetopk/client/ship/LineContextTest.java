@@ -38,6 +38,21 @@ class LineContextTest extends ShipTestBase {
     }
 
     @Test
+    void copyOfAGenerationWithoutAHeaderCountsOnce() throws IOException {
+        configure("format=csv&key_field=url", false);
+        log.append("url\n/a\n");
+        assertFollowed("/a\n");
+        log.rotateByCopy();
+        log.append(A);
+        assertFollowed("/a\n" + A);
+        follower.close();
+        log.copyToRotatedFile();
+        assertFollowed("/a\n" + A);
+        log.truncate();
+        assertFollowed("/a\n" + A);
+    }
+
+    @Test
     void latestHeaderAppliesAlthoughItsGenerationIsUnread() throws IOException {
         configure("format=csv", false);
         log.append("status,key\n200,/a\n");
