@@ -5,18 +5,19 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Measures the NULs before the text of a file. After {@code copytruncate}, a writer without {@code O_APPEND} leaves as
- * many as it has ever written. The lengths are cached, so that a resolution takes less time than a rotation.
+ * many as it has ever written. Each generation therefore has the NULs of the previous one, and the search starts at the
+ * highest known offset of its log that follows a NUL. Reading them all would take longer than frequent rotations allow.
  */
 final class LeadingNuls {
     private static final byte[] NULS = new byte[1 << 17];
-    private static final int MAX_CACHE_SIZE = 10_000;
-    private static final Map<FileId, Long> LENGTHS = new ConcurrentHashMap<>();
-
-    private record FileId(long inode, long createdNs) {}
+    private static final int MAX_OFFSET_COUNT = 10_000;
+    private static final Map<String, NavigableSet<Long>> TEXT_OFFSETS_BY_LOG = new ConcurrentHashMap<>();
 
     private LeadingNuls() {}
 
@@ -37,20 +38,24 @@ final class LeadingNuls {
         if (!isNul(channel, 0)) {
             return 0;
         }
-        var id = new FileId(status.inode(), status.createdNs());
-        // A truncation only adds NULs, unless the writer has restarted. Its text then covers the offset, or ends before
-        // it.
-        long knownOffset = LENGTHS.getOrDefault(id, 1L);
-        long offset = isNul(channel, knownOffset - 1) ? knownOffset : 0;
+        NavigableSet<Long> knownOffsets = TEXT_OFFSETS_BY_LOG.computeIfAbsent(
+                RotationNames.removeNumbers(status.path()), unused -> new ConcurrentSkipListSet<>());
+        long offset = 0;
+        for (long knownOffset : knownOffsets.headSet(channel.size(), true).descendingSet()) {
+            if (isNul(channel, knownOffset - 1)) { // After a restart of the writer, text can cover it.
+                offset = knownOffset;
+                break;
+            }
+        }
         ByteBuffer buffer = ByteBuffer.allocate(NULS.length);
         for (int count = channel.read(buffer, offset); count > 0; count = channel.read(buffer.clear(), offset)) {
             int nulCount = countNuls(buffer.array(), 0, count);
             offset += nulCount;
             if (nulCount < count) {
-                if (LENGTHS.size() >= MAX_CACHE_SIZE) {
-                    LENGTHS.clear();
+                if (knownOffsets.size() >= MAX_OFFSET_COUNT) {
+                    knownOffsets.pollFirst();
                 }
-                LENGTHS.put(id, Math.max(1, offset));
+                knownOffsets.add(Math.max(1, offset));
                 break;
             }
         }

@@ -89,7 +89,7 @@ final class RotationNames {
         return removeArchiveExtension(path).replaceAll("[0-9]+", "0");
     }
 
-    private static String removeNumbers(Path path) {
+    static String removeNumbers(Path path) {
         return NUMBER.matcher(removeArchiveExtension(path)).replaceAll("");
     }
 

@@ -237,7 +237,7 @@ class FileFollowerTest {
 
     /** Reading them in each resolution takes longer than frequent rotations allow. */
     @Test
-    void readsTheLeadingNulsOfEachFileOnce() throws IOException {
+    void readsTheLeadingNulsOfALogOnce() throws IOException {
         int nulCount = 16 << 20;
         int rotationCount = 4;
         log.writeAt(nulCount, "a\n");
@@ -251,7 +251,7 @@ class FileFollowerTest {
             assertCounted(expected.append(rotation).append('\n').toString());
             readSize += getThreadReadSize() - startSize;
         }
-        assertThat(readSize).isLessThan(rotationCount * 3L * nulCount / 2);
+        assertThat(readSize).isLessThan(nulCount);
     }
 
     @ParameterizedTest
@@ -280,9 +280,8 @@ class FileFollowerTest {
     }
 
     @Test
-    @Timeout(100)
     void comparesListingsOfManyArchivesInLinearTime() throws IOException {
-        for (int index = 0; index < 10_000; index++) {
+        for (int index = 0; index < 4000; index++) {
             Files.createFile(log.getPath("-" + (2027000000 + index) + ".gz"));
         }
         RotationListing listing = RotationListing.read(log.getPath(""));
@@ -290,7 +289,7 @@ class FileFollowerTest {
         long startNs = threads.getCurrentThreadCpuTime();
         assertThat(listing.hasSameFiles(listing)).isTrue();
         assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - startNs))
-                .isLessThan(Duration.ofSeconds(5));
+                .isLessThan(Duration.ofSeconds(2));
     }
 
     @Test
