@@ -12,4 +12,7 @@ lies between them, so the surplus went to `$uri`, where a space is usual.
 
 **Cost.** In such a format, a path with a space is rejected too. Quoting either variable avoids it.
 
-**Test.** `LogFormatTest.givesADelimiterToTheOnlyValueThatCanContainIt`.
+**A fault of that fix**, found by a model testing it with nginx: with `$host` between the URI and the content type, the key was `/a.html 127.0.0.1`. The rule
+covers every column that words can shift through, and a content type has its own syntax, so those lines have the right key.
+
+**Test.** `LogFormatTest.givesADelimiterToTheOnlyValueThatCanContainIt`, `AccessFieldsTest.wordsOfALaterColumnAreNoPartOfTheUri`.

@@ -15,7 +15,7 @@ A model testing the clients then showed the same cause for a directory that is m
 - Two links that were swapped ended the process with `OverlappingFileLockException`. Each thread claims its real path, and stays there while the link's target is claimed.
 - After a move from an empty log, `--from-end` applied again, because an empty list of cursors stood for a first run.
 
-A target that lasts less than `--rotation-wait` is still not read.
+[Further faults](directory-link-targets-skipped.md) led to a list of targets.
 
 **Cost.** Each poll resolves the directory. The new log waits for `--rotation-wait`, which the site sees as lag. A move while a shipper of 0.3.0 or earlier was the last to
 run is not known.

@@ -12,4 +12,6 @@ state, which matched the file at the position where it had left.
 
 **Cost.** None. A log that is copied back, and so has another inode, is not covered.
 
+That replacement [dropped other cursors](directory-link-targets-skipped.md), and gave way to advancing single ones.
+
 **Test.** `DirectoryLinkTest.logThatMovesBackWithItsLinkContinuesWhereItWas`.

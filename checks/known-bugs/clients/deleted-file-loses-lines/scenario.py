@@ -1,8 +1,6 @@
-"""While the follower is down, its log gets more lines, and is rotated and compressed with xz."""
+"""While the follower is down, its log gets more lines, and is deleted."""
 
-import lzma
 import os
-from pathlib import Path
 
 from harness import append_text, format_access_lines, run_scenario, stop_process
 
@@ -14,7 +12,6 @@ def count_lines(environment, _):
     environment.wait_for_watermark(10)
     stop_process(follower)
     append_text(environment.live_log, format_access_lines("/unshipped", 5))
-    Path(environment.live_log + ".1.xz").write_bytes(lzma.compress(Path(environment.live_log).read_bytes()))
     os.remove(environment.live_log)
     append_text(environment.live_log, format_access_lines("/after", 3))
     environment.start_follower()

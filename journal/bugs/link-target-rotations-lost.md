@@ -1,0 +1,13 @@
+# The rotations of a link's target were lost
+
+**Found by** a model testing the clients, with a Kubernetes node's layout.
+
+**How it showed.** The followed path was a link into another directory. Of three rotations during an outage, the middle generations were never sent.
+
+**Cause.** Rotated files were searched only beside the link, and by its name.
+
+**Fix.** The listing includes the rotations of the link's target. A state of 0.3.0 has no cursors for them, so one that is older than the saved position is excluded.
+
+**Cost.** One more directory listing in each resolution.
+
+**Test.** `VanishedFileTest.readsTheRotationsOfALinkTarget`, `RotationModelTest.countsEachRowOnceBehindALinkAndWithoutHeaders`.
