@@ -173,8 +173,8 @@ final class CursorMatcher {
      * can grow with time, and a file that was decompressed keeps its name while the others move past it.
      */
     boolean isOldGeneration(FileStatus file) {
-        // A state of edgetopk 0.3 has no cursors for the rotations of a link's target.
-        return (listing.targetRotations().contains(file) || precedesKnownGenerations(file))
+        // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.
+        return (listing.unorderedFiles().contains(file) || precedesKnownGenerations(file))
                 && (predatesCursors(file) || !canHaveNewGenerations());
     }
 

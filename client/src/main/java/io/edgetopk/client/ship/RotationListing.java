@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param ages what the name of each rotated file states, and of each archive that is being written from one
  * @param others all other files, one of which can be the log after a rename by hand
  * @param unsupportedArchives the other files that are rotations in an unsupported compression, without a readable copy
- * @param targetRotations the rotated files that are named after the link's target
+ * @param unorderedFiles the rotated files that are named after the link's target, or are logrotate's backups
  * @param archivedPaths the path that each archive among {@code ages} has without its extension
  * @param hasBirthTimes whether a file of the log has a birth time that is not merely its modification time
  */
@@ -40,7 +40,7 @@ record RotationListing(
         Map<FileStatus, Age> ages,
         List<FileStatus> others,
         List<FileStatus> unsupportedArchives,
-        Set<FileStatus> targetRotations,
+        Set<FileStatus> unorderedFiles,
         Set<String> archivedPaths,
         boolean hasBirthTimes) {
     static final RotationListing EMPTY =
@@ -62,7 +62,7 @@ record RotationListing(
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
         var ages = new HashMap<FileStatus, Age>();
-        var targetRotations = new HashSet<FileStatus>();
+        var unorderedFiles = new HashSet<FileStatus>();
         for (FileStatus file : files) {
             // A link between the path and a sibling, such as that of rotatelogs -L, is not a rotation.
             if (live != null && file.inode() == live.inode()) {
@@ -75,8 +75,8 @@ record RotationListing(
             }
             rotated.add(file);
             ages.put(file, RotationNames.parseAge(livePath, file.path()));
-            if (!livePath.equals(path)) {
-                targetRotations.add(file);
+            if (!livePath.equals(path) || file.path().toString().endsWith(".backup")) {
+                unorderedFiles.add(file);
             }
         }
         Set<String> readablePaths = rotated.stream()
@@ -97,7 +97,7 @@ record RotationListing(
         boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
                 .anyMatch(status -> status.createdNs() != status.modifiedNs());
         return new RotationListing(
-                live, rotated, ages, others, unsupportedArchives, targetRotations, archivedPaths, hasBirthTimes);
+                live, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
     }
 
     /** Returns the file that {@code path} links to, which can be absent. Without a link or a readable directory, that is {@code path}. */
@@ -147,7 +147,7 @@ record RotationListing(
                                 .filter(other -> !other.path().equals(file.path()))
                                 .toList(),
                         unsupportedArchives,
-                        targetRotations,
+                        unorderedFiles,
                         archivedPaths,
                         hasBirthTimes);
     }

@@ -11,7 +11,10 @@ import java.util.stream.IntStream;
 final class RotationNames {
     private static final Pattern ARCHIVE_EXTENSION = Pattern.compile("\\.(gz|zst)\\z");
     private static final Pattern UNSUPPORTED_EXTENSION = Pattern.compile("\\.(xz|bz2|lz4|lzma|lzo|lz|br|zip|7z|Z)\\z");
-    private static final Pattern SUFFIX = Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz|\\.zst)?");
+    /** logrotate appends {@code -YYYYMMDDHH.backup} to a rotated file whose name it needs. */
+    private static final Pattern SUFFIX =
+            Pattern.compile("[._-]([0-9][0-9._-]*?)(\\.gz|\\.zst|(?<=-[0-9]{10})\\.backup)?");
+
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
 

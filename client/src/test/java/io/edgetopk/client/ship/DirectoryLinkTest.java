@@ -105,12 +105,7 @@ class DirectoryLinkTest extends ShipTestBase {
     @Test
     void startsAtTheEndOfTheFirstTargetOnly() throws Exception {
         rotationWait = Duration.ZERO;
-        startsAtEnd = true;
-        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
-        log.append("");
-        FutureTask<Void> run = startFollowing();
-        await().atMost(Duration.ofSeconds(100))
-                .until(() -> !site.getSenderReports().isEmpty());
+        FutureTask<Void> run = startAtTheEndOfAnEmptyLog();
         Path next = Files.createDirectory(directory.resolve("next"));
         new TestLog(next.resolve("access.log")).append(A);
         moveLink(link, next);
@@ -219,12 +214,7 @@ class DirectoryLinkTest extends ShipTestBase {
 
     @Test
     void startsAtTheStartOfANewTargetIfAnotherLinkHasThePreviousOne() throws Exception {
-        startsAtEnd = true;
-        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
-        log.append("");
-        FutureTask<Void> run = startFollowing();
-        await().atMost(Duration.ofSeconds(100))
-                .until(() -> !site.getSenderReports().isEmpty());
+        FutureTask<Void> run = startAtTheEndOfAnEmptyLog();
         stopFollowing(run);
         Path previous = Files.createSymbolicLink(directory.resolve("previous"), directory.resolve("logs"));
         moveLink(link, Files.createDirectory(directory.resolve("next")));
@@ -309,6 +299,16 @@ class DirectoryLinkTest extends ShipTestBase {
         moveLink(link, Files.createDirectory(directory.resolve("next")));
         appendAndFollow(B);
         assertThat(site.getDryRunCount()).isOne();
+    }
+
+    private FutureTask<Void> startAtTheEndOfAnEmptyLog() throws IOException {
+        startsAtEnd = true;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append("");
+        FutureTask<Void> run = startFollowing();
+        await().atMost(Duration.ofSeconds(100))
+                .until(() -> !site.getSenderReports().isEmpty());
+        return run;
     }
 
     private void waitForSavedTarget() throws IOException {

@@ -117,6 +117,22 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed("a\n");
     }
 
+    /** logrotate gives that name to a file that is in the way, as after a failed compression or a change of its rule. */
+    @Test
+    void readsAGenerationThatLogrotateRenamedToABackup() throws IOException {
+        log.appendTo(".hidden", "old\n");
+        log.append(A);
+        assertFollowed(A);
+        follower.close();
+        Files.move(log.getPath(".hidden"), log.getPath(".1-2026010100.backup"));
+        log.rotateByCopy();
+        log.append(B);
+        log.rotateByCopy();
+        Files.move(log.getPath(".1"), log.getPath(".1-2027010917.backup"));
+        log.append(C);
+        assertFollowed(A + B + C);
+    }
+
     private void failBatch(Fault fault) throws IOException {
         log.append(A);
         assertFollowed(A);
