@@ -45,8 +45,14 @@ final class LinkTargets {
             for (FileCursor other : otherCursors) {
                 ReadPosition position = other.position();
                 boolean isExcluded = other.kind() == Kind.EXCLUDED;
+                // The position of a complete archive can be anywhere before its end.
+                boolean isSameArchive = other.isComplete()
+                        && content.isCompressed()
+                        && (file.size() == other.fileSize() || content.isGzipOfSize(other.contentSize()));
                 if (position.hasContent()
-                        && position.offset() > result.position().offset()
+                        && !result.isComplete()
+                        && (isSameArchive
+                                || position.offset() > result.position().offset())
                         && head.startsWith(position.head())
                         && (!isExcluded || (cursor.isUnread() && cursor.kind() != Kind.LIVE))
                         && content.compare(position) == Match.FULL
@@ -54,8 +60,13 @@ final class LinkTargets {
                                 || file.modifiedNs() == other.modifiedNs()
                                 || content.parseSample(position.offset(), format)
                                         .isDistinctive())) {
-                    result = isExcluded || (other.isComplete() && content.isCompressed())
-                            ? FileCursor.createAtEnd(isExcluded ? Kind.EXCLUDED : cursor.kind(), file, content)
+                    result = isExcluded || isSameArchive
+                            ? FileCursor.create(
+                                    isExcluded ? Kind.EXCLUDED : cursor.kind(),
+                                    file,
+                                    other.contentSize(),
+                                    other.isComplete(),
+                                    position)
                             : cursor.withPosition(position);
                 }
             }

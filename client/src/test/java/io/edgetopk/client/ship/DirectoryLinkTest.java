@@ -13,6 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -322,6 +324,37 @@ class DirectoryLinkTest extends ShipTestBase {
             }
             return false;
         });
+    }
+
+    @Test
+    void archiveStaysShippedThroughTwoTargetsThatHaveAState() throws Exception {
+        String lines = IntStream.range(0, 20_000)
+                .mapToObj(index -> "line " + index + "\n")
+                .collect(Collectors.joining());
+        link = directory.resolve("current");
+        Path first = directory.resolve("logs");
+        Path second = Files.createDirectory(directory.resolve("second"));
+        Path third = Files.createDirectory(directory.resolve("third"));
+        moveLink(link, second);
+        appendAndFollow(A);
+        moveLink(link, first);
+        Files.writeString(log.getPath(""), lines);
+        appendAndFollow("last\n");
+        Files.move(log.getPath(""), third.resolve("access.log"));
+        moveLink(link, third);
+        appendAndFollow(B);
+        var thirdLog = new TestLog(third.resolve("access.log"));
+        thirdLog.useSystemClock();
+        thirdLog.rotateByRename();
+        thirdLog.compress(".1");
+        for (Path target : List.of(second, first)) {
+            Files.copy(link.resolve("access.log.1.gz"), target.resolve("access.log.1.gz"));
+            moveLink(link, target);
+            appendAndFollow(target.getFileName() + "\n");
+        }
+        configure("format=keys", false);
+        shipper.shipFile(link.resolve("access.log"), false);
+        assertThat(site.getKeys()).doesNotHaveDuplicates().hasSize(20_043);
     }
 
     /** Runs a follower until it has shipped {@code lines}, and returns them. */
