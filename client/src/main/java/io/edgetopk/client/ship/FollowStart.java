@@ -29,8 +29,7 @@ final class FollowStart {
     FollowStart(SenderFactory factory, Path path) throws IOException {
         this.settings = factory.settings();
         this.path = path;
-        urlStates = new StateDirectory(
-                settings.stateDirectory(), "url " + factory.site().getUrl());
+        urlStates = factory.openUrlStateDirectory();
         startFile = new StateFile(urlStates.resolveFollowFile(path, settings.startsAtEnd() ? ".end" : ".start"), "");
         logIdFile = urlStates.resolveFollowFile(path, ".log-id");
     }
@@ -117,6 +116,9 @@ final class FollowStart {
         try (LogFile file = LogFile.open(status)) {
             LineReader reader = file.createReader(ReadPosition.START, settings.format());
             while (reader.getPosition().offset() < status.size() && reader.readChunk()) {
+                if (reader.needsContext()) {
+                    reader.inheritContext(PrecedingFiles.listByName(status).findContext(settings.format()));
+                }
                 reader.consumeBatches(false, batch -> {});
             }
             return reader.getPosition();

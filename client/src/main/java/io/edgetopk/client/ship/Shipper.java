@@ -2,7 +2,6 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.ship.FileCursor.Kind;
 import io.edgetopk.records.BinaryFormats;
 import java.io.Closeable;
 import java.io.IOException;
@@ -12,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -52,7 +54,7 @@ public final class Shipper {
     /** The share of {@code path} that has been read, from 0 to 1. */
     public record Progress(Path path, double fraction) {}
 
-    private interface FollowerTask {
+    interface FollowerTask {
         void run(FileFollower follower, BatchSender sender) throws IOException;
     }
 
@@ -113,6 +115,14 @@ public final class Shipper {
         if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
         }
+        var targets = new LinkTargets(new DirectoryLink(givenPath), factory);
+        Path previousPath = targets.getFollowedPath();
+        if (!again
+                && previousPath != null
+                && (!previousPath.equals(path) || !targets.listPendingPaths().isEmpty())) {
+            finishMovedLink(states, targets, path);
+            return 0;
+        }
         try (LogFile file = LogFile.open(status)) {
             Path followedPath;
             try (Closeable unused = states.lockPath(path)) {
@@ -141,13 +151,27 @@ public final class Shipper {
         }
     }
 
+    /** Ships the rest of each log that a followed link has had since it was last followed. */
+    private void finishMovedLink(StateDirectory states, LinkTargets targets, Path path) throws IOException {
+        progress = Optional::empty;
+        var transition = new LinkTransition(this, factory, states, new HashSet<>(Set.of(path)));
+        transition.finishPreviousTargets(targets, path, false);
+        runFollower(
+                states, path, Objects.requireNonNullElse(transition.getCursors(), List.of()), (follower, sender) -> {
+                    transition.configureFollower(follower, sender);
+                    finishFollowing(follower, sender);
+                    targets.saveFollowedPath(path);
+                    transition.finishPendingTargets(targets, follower, sender);
+                });
+    }
+
     /** The log is now shipped to its end, so the site should no longer miss its follower. */
     private void finishFollowing(FileFollower follower, BatchSender sender) throws IOException {
         follower.readToEnd();
         forgetSender(sender);
     }
 
-    private void forgetSender(BatchSender sender) throws IOException {
+    void forgetSender(BatchSender sender) throws IOException {
         try {
             factory.site().forgetSender(sender.getProducerId());
         } catch (ApiException e) {
@@ -167,23 +191,35 @@ public final class Shipper {
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
-            givenPathsByPath.forEach((path, givenPath) -> {
+            var allTargets = new ArrayList<LinkTargets>();
+            for (Map.Entry<Path, Path> entry : givenPathsByPath.entrySet()) {
+                var targets = new LinkTargets(new DirectoryLink(entry.getValue()), factory);
+                targets.addPendingPath(entry.getKey());
+                allTargets.add(targets);
                 var unused = tasks.submit(() -> {
-                    followFile(new DirectoryLink(givenPath), path);
-                    return path;
+                    followFile(targets, entry.getKey());
+                    return entry.getKey();
                 });
-            });
-            waitForFollowers(tasks, givenPathsByPath.size());
+            }
+            waitForFollowers(tasks, allTargets);
         } finally {
             requestStop();
             executor.shutdownNow();
         }
     }
 
-    private static void waitForFollowers(CompletionService<Path> tasks, int taskCount) throws IOException {
+    /** Watches the directory links meanwhile, as a follower's thread is blocked while the site is unavailable. */
+    private void waitForFollowers(CompletionService<Path> tasks, List<LinkTargets> allTargets) throws IOException {
         try {
-            for (int i = 0; i < taskCount; i++) {
-                tasks.take().get();
+            for (int runningCount = allTargets.size(); runningCount > 0; ) {
+                Future<Path> task = tasks.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                if (task != null) {
+                    task.get();
+                    runningCount--;
+                }
+                for (LinkTargets targets : allTargets) {
+                    targets.recordTarget(claimedPaths);
+                }
             }
         } catch (ExecutionException e) {
             if (e.getCause() instanceof IOException failure) {
@@ -196,13 +232,13 @@ public final class Shipper {
     }
 
     /** {@code firstPath} is claimed for this call. */
-    private void followFile(DirectoryLink link, Path firstPath) throws IOException {
+    private void followFile(LinkTargets targets, Path firstPath) throws IOException {
         Path path = firstPath;
         try {
-            Path nextPath = followUntilMoved(link, path, false);
+            Path nextPath = followUntilMoved(targets, path, false);
             while (nextPath != null) {
                 path = nextPath;
-                nextPath = followUntilMoved(link, path, true);
+                nextPath = followUntilMoved(targets, path, true);
             }
         } catch (IOException e) {
             throw new IOException("cannot follow " + path, e);
@@ -210,79 +246,75 @@ public final class Shipper {
     }
 
     /** Returns the link's next target, which is claimed, or null after a stop. */
-    private @Nullable Path followUntilMoved(DirectoryLink link, Path path, boolean isPreviousPathClaimed)
+    private @Nullable Path followUntilMoved(LinkTargets targets, Path path, boolean isPreviousPathClaimed)
             throws IOException {
         var start = new FollowStart(factory, path);
         start.recordFiles();
-        StateDirectory states = factory.openStateDirectory();
-        Path previousPath = link.loadPreviousTarget(states, path);
-        List<FileCursor> cursors = null;
-        if (previousPath != null && (claimedPaths.add(previousPath) || isPreviousPathClaimed)) {
-            cursors = leaveDirectory(states, previousPath);
-            claimedPaths.remove(previousPath);
+        if (targets.getFollowedPath() == null) {
+            targets.saveFollowedPath(path);
         }
+        StateDirectory states = factory.openStateDirectory();
+        var transition = new LinkTransition(this, factory, states, claimedPaths);
+        transition.finishPreviousTargets(targets, path, isPreviousPathClaimed);
+        List<FileCursor> otherCursors = transition.getCursors();
         var nextPath = new AtomicReference<@Nullable Path>();
-        runFollower(states, path, cursors == null ? start.loadCursors() : cursors, (follower, sender) -> {
-            while (follower.isFirstRun() && stopSignal.getCount() > 0) {
+        runFollower(states, path, otherCursors == null ? start.loadCursors() : otherCursors, (follower, sender) -> {
+            transition.configureFollower(follower, sender);
+            while (follower.hasUnsavedStart() && stopSignal.getCount() > 0) {
                 follower.poll();
             }
-            if (!follower.isFirstRun()) {
+            if (!follower.hasUnsavedStart()) {
                 start.complete(states);
-                link.saveTarget(states, path);
-                nextPath.set(pollUntilStopped(link, path, follower, sender));
+                targets.saveFollowedPath(path);
+                nextPath.set(pollUntilStopped(transition, targets, path, follower, sender));
             }
         });
         return nextPath.get();
     }
 
-    /** Ships the rest of the log at a link's previous target. Returns its cursors, as the new target can be a copy, or null if it has no state. */
-    private @Nullable List<FileCursor> leaveDirectory(StateDirectory states, Path previousPath) throws IOException {
-        if (states.getFollowState(previousPath).load() == null) {
-            return null;
-        }
-        factory.settings().reportNotice("the directory's link has moved away from " + previousPath);
-        boolean exists = Files.exists(previousPath.resolveSibling("."));
-        var cursors = new ArrayList<FileCursor>();
-        runFollower(states, previousPath, List.of(), (follower, sender) -> {
-            if (exists) {
-                follower.readToEnd();
-            }
-            forgetSender(sender);
-            follower.listCursors().stream()
-                    .filter(cursor -> !exists || cursor.position().hasContent())
-                    .map(cursor -> exists && cursor.kind() == Kind.LIVE ? cursor.withKind(Kind.MISSING) : cursor)
-                    .forEach(cursors::add);
-        });
-        return cursors;
-    }
-
     /**
-     * Returns null after a stop. Claims and returns another target of {@code link} once that has had a log, and this
+     * Returns null after a stop. Claims and returns another target of the link once that has had a log, and this
      * log no writes, for the time in which a rotated file gets late writes.
      */
-    private @Nullable Path pollUntilStopped(DirectoryLink link, Path path, FileFollower follower, BatchSender sender)
+    private @Nullable Path pollUntilStopped(
+            LinkTransition transition, LinkTargets targets, Path path, FileFollower follower, BatchSender sender)
             throws IOException {
         var lagReporter = new LagReporter(factory.site(), factory.settings(), path);
         try {
             boolean isStopped = false;
             long lastActiveNs = System.nanoTime();
+            long lastChangeNs = lastActiveNs;
+            long waitNs = factory.settings().rotationWait().toNanos();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
-                Path target = link.findExistingTarget();
+                Path target = targets.getLink().findExistingTarget();
                 Path nextPath = target == null || claimedPaths.contains(target) ? null : target;
+                if (nextPath != null) {
+                    targets.addPendingPath(nextPath);
+                }
+                lastChangeNs = targets.detectChange(target) ? System.nanoTime() : lastChangeNs;
+                boolean isLinkSettled = pollStartNs - lastChangeNs > waitNs;
                 boolean hasRead = pollFollower(follower, path);
                 if (nextPath == null || hasRead) {
                     lastActiveNs = System.nanoTime();
-                } else if (pollStartNs - lastActiveNs
-                                > factory.settings().rotationWait().toNanos()
-                        && claimedPaths.add(nextPath)) {
+                } else if (isLinkSettled && pollStartNs - lastActiveNs > waitNs && claimedPaths.add(nextPath)) {
                     backlogSizes.remove(path);
                     return nextPath;
                 }
-                boolean isBehind = hasRead && follower.hasBacklog();
+                // A pause after a resolution would let frequent rotations prevent all reading.
+                boolean isBehind = hasRead && (follower.hasBacklog() || !follower.hasPolledAllFiles());
+                if (isLinkSettled
+                        && nextPath == null
+                        && target != null
+                        && !isBehind
+                        && !targets.listPendingPaths().isEmpty()) {
+                    transition.finishPendingTargets(targets, follower, sender);
+                }
                 backlogSizes.put(path, follower.getBacklogSize());
                 // If the directory was replaced by a link to itself, path leads to the same log as nextPath.
-                boolean readsTarget = nextPath == null || nextPath.equals(new DirectoryLink(path).findExistingTarget());
+                boolean readsTarget = nextPath == null
+                        ? targets.listPendingPaths().isEmpty()
+                        : nextPath.equals(new DirectoryLink(path).findExistingTarget());
                 if (readsTarget && !isBehind && follower.hasPolledAllFiles()) {
                     lagReporter.markComplete(pollStartNs);
                 }
@@ -314,7 +346,7 @@ public final class Shipper {
     }
 
     /** Runs {@code task} on a follower that continues the saved state of {@code path}. */
-    private void runFollower(StateDirectory states, Path path, List<FileCursor> initialCursors, FollowerTask task)
+    void runFollower(StateDirectory states, Path path, List<FileCursor> initialCursors, FollowerTask task)
             throws IOException {
         try (Closeable unused = states.lockPath(path)) {
             BatchSender sender = factory.createSender(path.toString(), states.getFollowState(path));

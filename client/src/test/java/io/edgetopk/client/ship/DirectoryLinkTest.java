@@ -1,7 +1,10 @@
 package io.edgetopk.client.ship;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.SiteClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,9 +13,12 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A followed path whose directory is a link that a deployment moves. */
 class DirectoryLinkTest extends ShipTestBase {
@@ -101,12 +107,7 @@ class DirectoryLinkTest extends ShipTestBase {
     @Test
     void startsAtTheEndOfTheFirstTargetOnly() throws Exception {
         rotationWait = Duration.ZERO;
-        startsAtEnd = true;
-        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
-        log.append("");
-        FutureTask<Void> run = startFollowing();
-        await().atMost(Duration.ofSeconds(100))
-                .until(() -> !site.getSenderReports().isEmpty());
+        FutureTask<Void> run = startAtTheEndOfAnEmptyLog();
         Path next = Files.createDirectory(directory.resolve("next"));
         new TestLog(next.resolve("access.log")).append(A);
         moveLink(link, next);
@@ -174,6 +175,197 @@ class DirectoryLinkTest extends ShipTestBase {
         assertCounted(A + B);
     }
 
+    @Test
+    void linkThatAlternatesBetweenTwoLogsCountsEachOnce() throws Exception {
+        rotationWait = Duration.ZERO;
+        link = directory.resolve("current");
+        String expected = "";
+        for (int number = 0; number < 5; number++) {
+            Path target = Files.createDirectories(directory.resolve(number % 2 == 0 ? "blue" : "green"));
+            moveLink(link, target);
+            var targetLog = new TestLog(target.resolve("access.log"));
+            for (int generation = 0; generation < (number == 1 ? 2 : 1); generation++) {
+                if (generation == 1) {
+                    targetLog.rotateByRename();
+                }
+                expected += appendAndFollow(TestLog.createLines(number + " " + generation));
+            }
+        }
+        assertCounted(expected);
+    }
+
+    @Test
+    void rollbackRepeatsNeitherARotatedNorAnExcludedFile() throws Exception {
+        rotationWait = Duration.ZERO;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append("excluded\n");
+        log.rotateByRename();
+        appendAndFollow(A);
+        var nextLog =
+                new TestLog(Files.createDirectory(directory.resolve("next")).resolve("access.log"));
+        Files.move(log.getPath(""), nextLog.getPath(""));
+        moveLink(link, directory.resolve("next"));
+        appendAndFollow(B);
+        nextLog.rotateByRename();
+        appendAndFollow(C);
+        Files.move(nextLog.getPath(""), log.getPath(""));
+        moveLink(link, directory.resolve("logs"));
+        appendAndFollow("d\n");
+        assertCounted(A + B + C + "d\n");
+    }
+
+    @Test
+    void startsAtTheStartOfANewTargetIfAnotherLinkHasThePreviousOne() throws Exception {
+        FutureTask<Void> run = startAtTheEndOfAnEmptyLog();
+        stopFollowing(run);
+        Path previous = Files.createSymbolicLink(directory.resolve("previous"), directory.resolve("logs"));
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        new TestLog(link.resolve("access.log")).append(A);
+        run = startFollowing(List.of(link, previous));
+        waitForLines(run, A);
+        stopFollowing(run);
+        assertCounted(A);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs, false", "third, false", "third, true"})
+    void shipsATargetThatTheLinkLeftBeforeItWasFollowed(String lastName, boolean isCopied) throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append(A);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, A);
+        Path second = Files.createDirectory(directory.resolve("second"));
+        new TestLog(second.resolve("access.log")).append(isCopied ? A + B : B);
+        moveLink(link, second);
+        int reportCount = site.getSenderReports().size(); // Two more reports have a whole poll between them.
+        await().atMost(Duration.ofSeconds(100))
+                .until(() -> site.getSenderReports().size() >= reportCount + 2);
+        stopFollowing(run);
+        moveLink(link, Files.createDirectories(directory.resolve(lastName)));
+        new TestLog(link.resolve("access.log")).append(isCopied ? A + B + C : C);
+        rotationWait = Duration.ZERO;
+        run = startFollowing();
+        waitForLines(run, B + C);
+        stopFollowing(run);
+        assertCounted(A + B + C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shipsEachTargetOfAnOutage(boolean isFirstRun) throws Exception {
+        rotationWait = Duration.ZERO;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        if (isFirstRun) {
+            log.append(A);
+        } else {
+            appendAndFollow(A);
+        }
+        site.setAvailable(false);
+        var client = new SiteClient(
+                site.getUrl(),
+                ClientOptions.builder().retryTimeout(Duration.ofHours(1)).build());
+        shipper = new Shipper(
+                client,
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), rotationWait, false, notices::add));
+        FutureTask<Void> run = startShipper(List.of(link));
+        waitForSavedTarget();
+        for (String lines : List.of(B, C)) {
+            moveLink(link, Files.createDirectory(directory.resolve(lines.substring(0, 1))));
+            new TestLog(link.resolve("access.log")).append(lines);
+            waitForSavedTarget();
+        }
+        site.setAvailable(true);
+        waitForLines(run, A + B + C);
+        stopFollowing(run);
+        assertCounted(A + B + C);
+    }
+
+    @Test
+    void runWithoutFollowingFinishesThePreviousTarget() throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        appendAndFollow(A);
+        log.append(B);
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        new TestLog(link.resolve("access.log")).append(C);
+        for (int run = 0; run < 2; run++) {
+            configure("format=keys", false);
+            shipper.shipFile(link.resolve("access.log"), false);
+            assertCounted(A + B + C);
+        }
+    }
+
+    @Test
+    void optionsAreNotNewAtTheNextTarget() throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        appendAndFollow(A);
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        appendAndFollow(B);
+        assertThat(site.getDryRunCount()).isOne();
+    }
+
+    private FutureTask<Void> startAtTheEndOfAnEmptyLog() throws IOException {
+        startsAtEnd = true;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append("");
+        FutureTask<Void> run = startFollowing();
+        await().atMost(Duration.ofSeconds(100))
+                .until(() -> !site.getSenderReports().isEmpty());
+        return run;
+    }
+
+    private void waitForSavedTarget() throws IOException {
+        String target = link.toRealPath().resolve("access.log").toString();
+        await().atMost(Duration.ofSeconds(100)).ignoreExceptions().until(() -> {
+            for (Path file : TestLog.listDirectory(directory.resolve("state"))) {
+                if (file.toString().endsWith(".target")
+                        && Files.readString(file).contains(target)) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    @Test
+    void archiveStaysShippedThroughTwoTargetsThatHaveAState() throws Exception {
+        String lines = IntStream.range(0, 20_000)
+                .mapToObj(index -> "line " + index + "\n")
+                .collect(Collectors.joining());
+        link = directory.resolve("current");
+        Path first = directory.resolve("logs");
+        Path second = Files.createDirectory(directory.resolve("second"));
+        Path third = Files.createDirectory(directory.resolve("third"));
+        moveLink(link, second);
+        appendAndFollow(A);
+        moveLink(link, first);
+        Files.writeString(log.getPath(""), lines);
+        appendAndFollow("last\n");
+        Files.move(log.getPath(""), third.resolve("access.log"));
+        moveLink(link, third);
+        appendAndFollow(B);
+        var thirdLog = new TestLog(third.resolve("access.log"));
+        thirdLog.useSystemClock();
+        thirdLog.rotateByRename();
+        thirdLog.compress(".1");
+        for (Path target : List.of(second, first)) {
+            Files.copy(link.resolve("access.log.1.gz"), target.resolve("access.log.1.gz"));
+            moveLink(link, target);
+            appendAndFollow(target.getFileName() + "\n");
+        }
+        configure("format=keys", false);
+        shipper.shipFile(link.resolve("access.log"), false);
+        assertThat(site.getKeys()).doesNotHaveDuplicates().hasSize(20_043);
+    }
+
+    /** Runs a follower until it has shipped {@code lines}, and returns them. */
+    private String appendAndFollow(String lines) throws Exception {
+        Files.writeString(link.resolve("access.log"), lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, lines);
+        stopFollowing(run);
+        return lines;
+    }
+
     private static void moveLink(Path link, Path target) throws IOException {
         Files.move(Files.createSymbolicLink(Path.of(link + ".new"), target), link, StandardCopyOption.ATOMIC_MOVE);
     }
@@ -184,6 +376,10 @@ class DirectoryLinkTest extends ShipTestBase {
 
     private FutureTask<Void> startFollowing(List<Path> directories) {
         configure("format=keys", startsAtEnd);
+        return startShipper(directories);
+    }
+
+    private FutureTask<Void> startShipper(List<Path> directories) {
         var run = new FutureTask<Void>(() -> {
             shipper.followFiles(
                     directories.stream().map(path -> path.resolve("access.log")).toList());
