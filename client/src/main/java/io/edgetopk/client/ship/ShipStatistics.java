@@ -114,6 +114,7 @@ public final class ShipStatistics {
         addProblem(text, outcome.skipped(), "skipped as they lack one of its fields");
         addProblem(text, outcome.invalid(), "skipped for an unreadable time stamp, number or weight (at most 2^40)");
         addProblem(text, outcome.tooOld(), "too old for its window (a backlog, or check --time-zone)");
+        addProblem(text, outcome.overLimit(), "left out, as its total at the site would pass 2^60");
         addProblem(text, outcome.untimed(), "untimed, and taken as now (check --time-field)");
         addProblem(text, outcome.future(), "in the future, and taken as now (check --time-zone)");
         return text.toString();

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.edgetopk.client.api.Json;
+import io.edgetopk.files.PrivateDirectories;
 import io.edgetopk.records.ByteArrays;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -73,8 +74,7 @@ final class StateFile {
 
     /** Creates a directory for state files. They hold parts of the logs, which other users may not be allowed to read. */
     static void createDirectory(Path directory) throws IOException {
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        PrivateDirectories.createOrRestrict(directory);
         syncDirectory(directory.resolve(".."));
     }
 

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.files.PrivateDirectories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -23,7 +24,7 @@ final class DataDirectory implements Closeable {
     }
 
     static DataDirectory open(Path root, String replicaId) throws IOException {
-        Files.createDirectories(root);
+        PrivateDirectories.createOrRestrict(root);
         var directory = new DataDirectory(
                 root, FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
         try {

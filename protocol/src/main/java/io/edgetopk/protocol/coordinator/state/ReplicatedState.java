@@ -177,10 +177,8 @@ public final class ReplicatedState {
      */
     private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs, ParallelRunner runner) {
         boolean isRosterComplete = sites.getAll().stream().noneMatch(site -> site.awaited);
-        // A rebuilt cluster learns its era from the first site, and any cluster its options from the first batch.
-        boolean isEraKnown = isRosterComplete
-                || featureLevel == 1
-                || sites.getAll().stream().anyMatch(site -> site.certifiedIncarnationId != 0);
+        // A rebuilt cluster learns its era from the sites, and any cluster its options from the first batch.
+        boolean isEraKnown = isRosterComplete || featureLevel == 1 || hasEraQuorum();
         boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
         long minVersion = Math.max(VersionEra.getMinVersion(versionEra, epochMs), rankings.maxDeletedVersion + 1);
         Function<RankingCatalog.Entry, RankingState.Context> contexts = entry -> new RankingState.Context(
@@ -211,6 +209,14 @@ public final class ReplicatedState {
         runner.runAll(dueEntries.stream()
                 .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry)))
                 .toList());
+    }
+
+    /** Any two majorities share a site, which has saved an era above that of the earlier rebuild's versions. */
+    private boolean hasEraQuorum() {
+        long reportedCount = sites.getAll().stream()
+                .filter(site -> site.certifiedIncarnationId != 0)
+                .count();
+        return reportedCount > (featureLevel > 3 ? sites.size() / 2 : 0);
     }
 
     private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
