@@ -17,6 +17,7 @@ import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -26,7 +27,6 @@ import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
-import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.ByteArrayOutputStream;
@@ -62,6 +62,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             ForkCheck.class,
             ForkFound.class,
             CountReply.class,
+            Message.Fragment.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
 
@@ -73,6 +74,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** The links that have sent a hello, oldest first. */
     private final Map<Long, SiteLink> links = new LinkedHashMap<>();
+
+    private final Map<Long, Fragments> fragments = new HashMap<>();
 
     private ReplicatedState state = new ReplicatedState();
     private @Nullable Leader leader;
@@ -371,7 +374,9 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private void dispatch(long linkId, String siteId, byte[] frame, long nowMs, Output output) {
         SiteLink link = links.get(linkId);
-        Message message = MessageCodec.decode(frame, link == null ? FormatVersion.LATEST : link.getWireVersion());
+        Message message = fragments
+                .computeIfAbsent(linkId, id -> new Fragments())
+                .decodeFrame(frame, link == null ? FormatVersion.LATEST : link.getWireVersion());
         if (message instanceof Hello hello) {
             handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
         } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
@@ -394,6 +399,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private void removeLink(long linkId) {
         siteIds.remove(linkId);
+        fragments.remove(linkId);
         SiteLink link = links.remove(linkId);
         if (link != null && leader != null) {
             leader.handleLinkClosed(link);

@@ -14,7 +14,7 @@ final class FrameSequencer {
 
     private static final int WAITING_FRAME_OVERHEAD_BYTES = 100;
 
-    /** A frame that was sent as a datagram and is not acknowledged. */
+    /** An unacknowledged frame that a datagram can repeat. */
     static final class SentFrame {
         final long sequence;
         final byte[] bytes;

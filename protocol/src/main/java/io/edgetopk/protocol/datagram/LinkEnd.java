@@ -101,8 +101,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
                 && packet.sequence() - frames.getAcknowledgedCount() < DatagramCodec.MAX_FRAMES_AHEAD;
         boolean isDatagram = usesDatagrams && fits && hasCapacity(nowMs);
         boolean isOnStream = !isDatagram || delivery == Delivery.STREAM || delivery == Delivery.PROBE;
-        if (isDatagram) {
+        if (usesDatagrams && fits) {
             frames.retainUntilAcknowledged(packet.sequence(), frame, nowMs).isOnStream = isOnStream;
+        }
+        if (isDatagram) {
             sendDatagram(packet, nowMs);
             if (delivery == Delivery.URGENT && hasCapacity(nowMs)) {
                 sendDatagram(packet, nowMs);

@@ -207,6 +207,10 @@ public sealed interface Message {
         }
     }
 
+    /** From version 4 on: the next bytes of a large message. No other message of {@code lane} precedes the last one. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record Fragment(Lane lane, boolean isLast, byte[] bytes) implements Message {}
+
     /** Leader to site: asks for a key's count at the ranking's latest cut. It is outside the plans and the log. */
     record CountQuery(long queryId, int rankingId, Key key) implements Message {}
 

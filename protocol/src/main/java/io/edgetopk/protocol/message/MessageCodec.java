@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
@@ -16,6 +17,7 @@ import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
+import io.edgetopk.protocol.message.Message.Fragment;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
@@ -59,7 +61,8 @@ public final class MessageCodec {
         COUNT_REPLY,
         CATALOG_UPDATE,
         BULK,
-        BULK_RECEIVED
+        BULK_RECEIVED,
+        FRAGMENT
     }
 
     private MessageCodec() {}
@@ -75,6 +78,11 @@ public final class MessageCodec {
             writer.writeUnsigned(bulk.sessionNumber());
             writer.writeLong(bulk.tickTimeMs());
             writer.writeTrailingBytes(encode(bulk.message(), version));
+        } else if (message instanceof Fragment fragment) {
+            writer.writeEnum(Type.FRAGMENT);
+            writer.writeEnum(fragment.lane());
+            writer.writeBoolean(fragment.isLast());
+            writer.writeTrailingBytes(fragment.bytes());
         } else if (message instanceof BulkReceived received) {
             writer.writeEnum(Type.BULK_RECEIVED);
             writer.writeUnsigned(received.rankingIndex());
@@ -169,6 +177,8 @@ public final class MessageCodec {
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
+            case FRAGMENT ->
+                new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));
             case BULK_RECEIVED -> new BulkReceived(reader.readInt("rankingIndex"));
         };

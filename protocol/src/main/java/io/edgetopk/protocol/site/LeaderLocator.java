@@ -1,11 +1,14 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.message.Message.Resume;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,7 @@ final class LeaderLocator {
     private record Peer(String replicaId, boolean isRelayed) {}
 
     private final Map<Long, Peer> links = new LinkedHashMap<>();
+    private final Map<Long, Fragments> fragments = new HashMap<>();
     private State state = State.SEARCHING;
     private long searchStartMs;
 
@@ -88,6 +92,7 @@ final class LeaderLocator {
     void removeLink(long linkId, boolean hasTimedOut, long nowMs) {
         boolean isDirect = !isRelayed(linkId);
         links.remove(linkId);
+        fragments.remove(linkId);
         if (isDirect) {
             nextProbeMs = nowMs; // What has ended this link may have dropped the others silently.
         }
@@ -98,6 +103,10 @@ final class LeaderLocator {
                 searchStartMs = Math.min(searchStartMs, nowMs - RELAY_DELAY_MS);
             }
         }
+    }
+
+    Message decodeFrame(long linkId, byte[] frame) {
+        return fragments.computeIfAbsent(linkId, id -> new Fragments()).decodeFrame(frame, FormatVersion.LATEST);
     }
 
     List<Long> getLinkIds() {

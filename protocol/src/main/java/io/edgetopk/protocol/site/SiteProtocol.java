@@ -7,6 +7,7 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message;
@@ -26,7 +27,6 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamStart;
-import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.List;
 import java.util.Objects;
@@ -111,7 +111,7 @@ public final class SiteProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             try {
                 if (locator.hasLink(linkId)) {
-                    dispatch(linkId, MessageCodec.decode(frame), nowMs, output);
+                    dispatch(linkId, locator.decodeFrame(linkId, frame), nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 closeLink(linkId, exception, nowMs, output);
@@ -218,6 +218,9 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
         locator.recordMessage(linkId, message, nowMs);
+        if (message instanceof Message.Fragment) {
+            return;
+        }
         if (message instanceof Resume resume) {
             handleResume(linkId, resume, nowMs, output);
         } else if (message instanceof Refusal refusal) {
@@ -445,8 +448,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** Returns the length of the frame. */
     private int send(long linkId, Message message, Delivery delivery, Output output) {
-        byte[] frame = MessageCodec.encode(message);
-        output.sends().add(new Output.Send(linkId, frame, settings.linkBytesPerSecond(), delivery));
-        return frame.length;
+        return Fragments.sendMessage(
+                linkId, message, FormatVersion.LATEST, settings.linkBytesPerSecond(), delivery, output);
     }
 }

@@ -34,6 +34,12 @@ abstract class NodeDriver<P extends LinkProtocol> {
     /** Does whatever else the node does after a call into the protocol. */
     abstract void handleOutput(Output output);
 
+    /** Only a site's links report this. */
+    void handleSuspected() {}
+
+    /** Only a site's links report this. */
+    void handleSilentDrop(long linkId, boolean usesDatagrams) {}
+
     /** Performs the disk work of {@code output}, and returns it with whatever follows from that. */
     Output runTasks(Output output) {
         return output;
@@ -93,6 +99,16 @@ abstract class NodeDriver<P extends LinkProtocol> {
             public void handleFrame(byte[] frame) {
                 observer.handleFrameReceived(host, frame);
                 callProtocol(nowMs -> protocol.handleMessage(linkId, frame, nowMs));
+            }
+
+            @Override
+            public void handleSuspected() {
+                NodeDriver.this.handleSuspected();
+            }
+
+            @Override
+            public void handleSilentDrop(boolean usesDatagrams) {
+                NodeDriver.this.handleSilentDrop(linkId, usesDatagrams);
             }
 
             @Override

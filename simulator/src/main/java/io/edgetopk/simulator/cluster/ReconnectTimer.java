@@ -65,6 +65,11 @@ final class ReconnectTimer {
                         : Math.max(BASE_DELAY_US << exponent, slowDelayUs));
     }
 
+    /** Starts an attempt while the link is still open. Its end must not be reported. */
+    void replaceLink() {
+        startAttempt();
+    }
+
     /** A link is on standby while the site has a leader. */
     void setStandby(boolean newIsStandby) {
         if (isStandby && !newIsStandby) {

@@ -25,7 +25,7 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
     private final Cluster cluster;
     private final SiteNode node;
     private final TaskRunner tasks;
-    private final List<ReconnectTimer> reconnectTimers = new ArrayList<>();
+    private final List<DirectLink> directLinks = new ArrayList<>();
     private boolean relayInUse;
     private int nextRelayIndex;
 
@@ -37,7 +37,7 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
     }
 
     void start() {
-        cluster.getCoordinators().forEach(this::keepConnected);
+        cluster.getCoordinators().forEach(replica -> directLinks.add(new DirectLink(replica)));
         process.repeat(RELAY_CHECK_INTERVAL_US, this::checkRelay);
         callProtocol(protocol::handleTimer);
     }
@@ -59,11 +59,51 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
         return delayUs > 0;
     }
 
-    private void keepConnected(CoordinatorNode replica) {
-        reconnectTimers.add(new ReconnectTimer(
-                process,
-                cluster.getRandom(),
-                timer -> connect(replica, null, linkId -> timer.handleConnected(), timer::handleEnd)));
+    @Override
+    void handleSuspected() {
+        callProtocol(protocol::handleLinkSuspected);
+    }
+
+    @Override
+    void handleSilentDrop(long linkId, boolean usesDatagrams) {
+        if (!usesDatagrams) {
+            closeLink(linkId);
+        }
+        directLinks.stream().filter(link -> link.linkId == linkId).forEach(DirectLink::replaceLink);
+    }
+
+    /** The transport's {@code PersistentLink} to one replica. An id of 0 stands for no link. */
+    private final class DirectLink {
+        private final ReconnectTimer timer;
+        private long linkId;
+        private long replacedLinkId;
+        private long attemptCount;
+
+        DirectLink(CoordinatorNode replica) {
+            timer = new ReconnectTimer(process, cluster.getRandom(), unused -> attemptConnection(replica));
+        }
+
+        private void attemptConnection(CoordinatorNode replica) {
+            long attemptNumber = ++attemptCount;
+            connect(replica, null, this::handleConnected, () -> {
+                if (attemptNumber == attemptCount) {
+                    linkId = 0;
+                    timer.handleEnd();
+                }
+            });
+        }
+
+        private void handleConnected(long openedLinkId) {
+            linkId = openedLinkId;
+            closeLink(replacedLinkId);
+            timer.handleConnected();
+        }
+
+        private void replaceLink() {
+            replacedLinkId = linkId;
+            linkId = 0;
+            timer.replaceLink();
+        }
     }
 
     private void connect(
@@ -116,10 +156,10 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
             throw new IllegalStateException("site=" + host.getName() + " made a proposal");
         }
         boolean hasProbe = output.sends().stream().anyMatch(send -> send.delivery() == Delivery.PROBE);
-        for (ReconnectTimer timer : reconnectTimers) {
-            timer.setStandby(protocol.getLeaderLinkId().isPresent());
+        for (DirectLink link : directLinks) {
+            link.timer.setStandby(protocol.getLeaderLinkId().isPresent());
             if (hasProbe) {
-                timer.retryNow();
+                link.timer.retryNow();
             }
         }
     }

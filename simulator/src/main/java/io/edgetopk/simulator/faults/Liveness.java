@@ -34,8 +34,8 @@ final class Liveness {
     /** A view changes its scope at 2 s, with a log entry that can follow one in flight. Reads wait for that entry. */
     private static final long SCOPE_CHANGE_US = 60 * MILLISECOND_US;
 
-    /** TCP's timeout, and then a new session and its first tick. */
-    private static final long LOST_BULK_FRAME_TIMEOUT_US = Socket.USER_TIMEOUT_US + 3 * SECOND_US;
+    /** Two retransmission timeouts, the test of the connection, its replacement, and a new session's first report. */
+    private static final long LOST_BULK_FRAME_TIMEOUT_US = 4 * SECOND_US;
 
     static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.datagram.LinkEnd;
 import io.edgetopk.protocol.datagram.SiteEnd;
 import io.edgetopk.simulator.core.DeadlineTimer;
+import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
@@ -15,9 +16,22 @@ public final class SimulatedLink {
     public interface Listener {
         void handleFrame(byte[] frame);
 
+        /** Called at a sign that the link is dead. */
+        void handleSuspected();
+
+        /** Called at a site whose connection was dropped silently. The listener must replace the link. */
+        void handleSilentDrop(boolean usesDatagrams);
+
         /** Called once when the link ends, whichever end ended it. */
         void handleClosed(boolean timedOut);
     }
+
+    // The values of the transport's DatagramPath.
+    private static final int TEST_REQUEST_BYTES = 1;
+    private static final long MIN_SUSPICION_INTERVAL_US = 5 * Scheduler.SECOND_US;
+
+    /** Two retransmission timeouts, of which the second is twice as long. */
+    private static final int STALL_TIMEOUT_FACTOR = 3;
 
     private final Socket socket;
     private final SimulatedProcess process;
@@ -29,6 +43,9 @@ public final class SimulatedLink {
     private boolean isClosing;
     private boolean hasTimedOut;
     private boolean hasLostBulkFrame;
+    private boolean isMonitoringStream;
+    private boolean isTestingConnection;
+    private long nextSuspicionUs = Long.MIN_VALUE;
 
     public SimulatedLink(Socket socket, SimulatedProcess process, Listener listener) {
         this.socket = socket;
@@ -67,6 +84,9 @@ public final class SimulatedLink {
                 recordBulkFrame();
             }
             callEnd(nowMs -> end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs));
+            if (delivery == Delivery.PROBE && socket.isClient()) {
+                testConnection();
+            }
         }
     }
 
@@ -85,6 +105,55 @@ public final class SimulatedLink {
         socket.close();
     }
 
+    /** Models the stream monitor of the transport's {@code DatagramPath}. */
+    private void monitorStream() {
+        if (isMonitoringStream) {
+            return;
+        }
+        isMonitoringStream = true;
+        process.schedule(STALL_TIMEOUT_FACTOR * socket.getRetransmissionTimeoutUs(), () -> {
+            isMonitoringStream = false;
+            if (!isUnacknowledged()) {
+                return;
+            } else if (socket.isClient()) {
+                reportSuspicion();
+            } else if (usesDatagrams()) {
+                socket.sendDatagram(new byte[TEST_REQUEST_BYTES], peerAddress);
+            }
+        });
+    }
+
+    /** Models the transport's {@code ConnectionTester}: a retransmitted probe, and then the round trip of a second connection. */
+    private void testConnection() {
+        if (isTestingConnection) {
+            return;
+        }
+        isTestingConnection = true;
+        Route route = socket.getRoute();
+        process.schedule(socket.getRetransmissionTimeoutUs(), () -> {
+            boolean isAnswered =
+                    isUnacknowledged() && route.isOpen() && route.reverse().isOpen();
+            process.schedule(isAnswered ? 2 * route.getLatencyUs() : 0, () -> {
+                isTestingConnection = false;
+                if (isAnswered && isUnacknowledged()) {
+                    listener.handleSilentDrop(usesDatagrams());
+                }
+            });
+        });
+    }
+
+    private boolean isUnacknowledged() {
+        return !isClosing && socket.isRetransmitting();
+    }
+
+    private void reportSuspicion() {
+        long nowUs = process.getScheduler().getNowUs();
+        if (!isClosing && nowUs >= nextSuspicionUs) {
+            nextSuspicionUs = nowUs + MIN_SUSPICION_INTERVAL_US;
+            listener.handleSuspected();
+        }
+    }
+
     private void recordBulkFrame() {
         Host site = socket.isClient()
                 ? socket.getRoute().source()
@@ -97,6 +166,10 @@ public final class SimulatedLink {
     }
 
     private void handleDatagram(byte[] datagram, int sourceAddress) {
+        if (datagram.length == TEST_REQUEST_BYTES) {
+            reportSuspicion();
+            return;
+        }
         receive(nowMs -> {
             if (end.handleDatagram(datagram, nowMs) == LinkEnd.Receipt.NEWEST && sourceAddress != peerAddress) {
                 peerAddress = sourceAddress;
@@ -128,6 +201,9 @@ public final class SimulatedLink {
         LinkEnd.Output output = end.takeOutput();
         output.datagrams().forEach(datagram -> socket.sendDatagram(datagram, peerAddress));
         output.streamWrites().forEach(socket::write);
+        if (!output.streamWrites().isEmpty() && usesDatagrams()) {
+            monitorStream();
+        }
         receivedFrames.addAll(output.receivedFrames());
         timer.arm(end.getNextDeadlineMs());
         if (!isClosing && end instanceof SiteEnd site && site.hasTimedOut()) {

@@ -360,7 +360,7 @@ public final class Socket {
         return !blackHoled && route.isOpen();
     }
 
-    private long getRetransmissionTimeoutUs() {
+    long getRetransmissionTimeoutUs() {
         return 2 * route.getLatencyUs() + MIN_RETRANSMISSION_TIMEOUT_US;
     }
 }

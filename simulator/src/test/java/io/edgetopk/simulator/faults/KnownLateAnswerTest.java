@@ -9,10 +9,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.core.Clock;
-import io.edgetopk.simulator.network.Socket;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -29,27 +26,6 @@ final class KnownLateAnswerTest {
     private static final long HOUR_MS = 3_600_000;
 
     private final Random random = new Random(1);
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void knownBugRoutineReportLargerThanDatagramIsLateOnSilentlyDroppedConnection(long seed) throws IOException {
-        var cluster = new ScriptedCluster(seed, 2, 80, 100);
-        IntFunction<List<KeyCount>> traffic = siteIndex -> List.of(new KeyCount(Key.of("steady"), 1));
-        cluster.runTraffic("default", 5 * SECOND_US, traffic);
-        cluster.appendBatch(0, createNewKeys());
-        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, traffic));
-        cluster.getSite(0).getHost().getSockets().forEach(Socket::dropSilently);
-        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, traffic));
-
-        cluster.appendBatch(0, createNewKeys());
-        List<Answer> answers = cluster.runTraffic("default", 10 * SECOND_US, traffic);
-
-        assertThat(cluster.getSite(0).getHost().hasUsedBulkLane()).isFalse();
-        assertThat(answers)
-                .as("the known bug: the site is stale until TCP's timeout")
-                .anyMatch(answer -> answer.sites().get(0).stale());
-        assertAllLive(answers.subList(answers.size() - 10, answers.size()));
-    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -71,17 +47,6 @@ final class KnownLateAnswerTest {
                 .anyMatch(answer -> answer.blockedReason() == Answer.BlockedReason.RESOLVING
                         && answer.sites().stream().allMatch(Answer.Site::reachable));
         assertAllLive(answers.subList(answers.size() - 10, answers.size()));
-    }
-
-    /** Returns keys whose report exceeds a datagram, and is within the routine lane's 150 ms of the link. */
-    private List<KeyCount> createNewKeys() {
-        List<KeyCount> events = new ArrayList<>();
-        for (int index = 0; index < 20; index++) {
-            byte[] bytes = new byte[64];
-            random.nextBytes(bytes);
-            events.add(new KeyCount(Key.of(Base64.getEncoder().encodeToString(bytes)), 1));
-        }
-        return events;
     }
 
     private static void assertAllLive(List<Answer> answers) {

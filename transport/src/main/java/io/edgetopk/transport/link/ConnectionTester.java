@@ -10,7 +10,7 @@ import java.net.ConnectException;
 /**
  * Finds out whether a NAT or firewall has dropped a link's connection, in a fraction of TCP's user timeout. When TCP has
  * retransmitted a probe, this opens a second connection. If the peer's kernel answers that one, and has still not
- * acknowledged the probe, the link is closed. A peer that is only slow acknowledges, and a partition delays both.
+ * acknowledged the probe, the link is replaced. A peer that is only slow acknowledges, and a partition delays both.
  *
  * <p>All state is confined to the link's I/O thread. See journal/dead-links.md.
  */

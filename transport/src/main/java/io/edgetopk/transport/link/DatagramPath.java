@@ -97,15 +97,7 @@ final class DatagramPath {
 
     /** Thread-safe. */
     void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond) {
-        execute(nowMs -> {
-            end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
-            LinkEnd.Output output = end.takeOutput();
-            performOutput(output);
-            // A frame that is on the stream alone would otherwise wait for TCP's user timeout.
-            if (output.datagrams().isEmpty() && usesDatagrams && streamMonitor != null) {
-                streamMonitor.startPolling();
-            }
-        });
+        execute(nowMs -> end.sendFrame(frame, delivery, linkBytesPerSecond, nowMs));
     }
 
     /** Thread-safe. */
@@ -206,6 +198,10 @@ final class DatagramPath {
     private void performOutput(LinkEnd.Output output) {
         output.datagrams().forEach(this::sendDatagram);
         output.streamWrites().forEach(link::writeFrame);
+        // A dropped connection must be replaced before TCP's user timeout ends the link, and its datagrams with it.
+        if (!output.streamWrites().isEmpty() && usesDatagrams && streamMonitor != null) {
+            streamMonitor.startPolling();
+        }
         output.receivedFrames().forEach(frameHandler);
     }
 

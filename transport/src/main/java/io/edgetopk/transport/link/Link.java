@@ -22,6 +22,8 @@ public final class Link {
     /** Present on a client's channel that goes through a relay. */
     static final AttributeKey<Boolean> RELAYED = AttributeKey.valueOf(Link.class, "relayed");
 
+    static final String SILENT_DROP_REASON = "the connection was dropped silently, though its peer is reachable";
+
     private static final AtomicLong LAST_ID = new AtomicLong();
 
     private final long id = LAST_ID.incrementAndGet();
@@ -33,6 +35,7 @@ public final class Link {
     private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();
     private volatile @Nullable DatagramPath datagramPath;
     private volatile @Nullable ConnectionTester tester;
+    private volatile @Nullable Runnable replacer;
     private volatile boolean hasTimedOut;
     private volatile boolean wasDropped;
 
@@ -158,9 +161,20 @@ public final class Link {
         close("the connection timed out");
     }
 
+    /** A link that reports in datagrams stays open while its replacement is being connected. */
     void handleSilentDrop() {
         wasDropped = true;
-        close("the connection was dropped silently, though its peer is reachable");
+        Runnable currentReplacer = replacer;
+        if (currentReplacer != null && usesDatagrams()) {
+            currentReplacer.run();
+        } else {
+            close(SILENT_DROP_REASON);
+        }
+    }
+
+    /** {@code newReplacer} runs on the I/O thread. It must open another link, and then close this one. */
+    void setReplacer(Runnable newReplacer) {
+        replacer = newReplacer;
     }
 
     boolean wasDropped() {

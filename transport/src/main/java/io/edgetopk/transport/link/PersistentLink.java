@@ -41,6 +41,10 @@ public final class PersistentLink implements AutoCloseable {
     private final LinkListener listener;
     private final Function<LinkListener, CompletableFuture<Link>> connector;
     private @Nullable Link link;
+
+    /** A link whose connection was dropped silently. Its datagrams continue until the next one is open. */
+    private @Nullable Link replacedLink;
+
     private String lastFailure = "";
     private long connectedNanos;
     private int failureCount;
@@ -84,10 +88,26 @@ public final class PersistentLink implements AutoCloseable {
     public void close() {
         loop.execute(() -> {
             isClosed = true;
+            closeReplacedLink();
             if (link != null) {
                 link.close("shutting down");
             }
         });
+    }
+
+    private void replaceLink(Link dropped) {
+        if (dropped.equals(link)) {
+            replacedLink = dropped;
+            link = null;
+            attemptConnection();
+        }
+    }
+
+    private void closeReplacedLink() {
+        if (replacedLink != null) {
+            replacedLink.close(Link.SILENT_DROP_REASON);
+            replacedLink = null;
+        }
     }
 
     private void advanceRetry() {
@@ -140,6 +160,8 @@ public final class PersistentLink implements AutoCloseable {
         public void handleConnected(Link opened) {
             LOG.info("Connected to {} at {}", opened.getPeer(), addressText);
             link = opened;
+            opened.setReplacer(() -> replaceLink(opened));
+            closeReplacedLink();
             lastFailure = "";
             failureCount = 0;
             connectedNanos = System.nanoTime();
@@ -162,8 +184,11 @@ public final class PersistentLink implements AutoCloseable {
         @Override
         public void handleDisconnected(Link closed, String reason) {
             LOG.info("Disconnected from {} at {}: {}", closed.getPeer(), addressText, reason);
-            link = null;
             listener.handleDisconnected(closed, reason);
+            if (!closed.equals(link)) {
+                return; // Its replacement is open, or has its own retries.
+            }
+            link = null;
             boolean wasStable = System.nanoTime() - connectedNanos >= STABLE_LINK_NANOS;
             scheduleRetry(!wasStable, 0);
             if (wasStable && closed.wasDropped()) {

@@ -317,6 +317,26 @@ class LinkTest {
         assertThat(clientEvents.closeReasons.take()).contains("dropped silently");
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void droppedLinkWithDatagramsStaysOpenUntilItsReplacementIsConnected() throws Exception {
+        try (var unused =
+                createSiteClient().connectPersistently(startLeader(ANY_PORT).getAddress(), clientEvents)) {
+            Link link = clientEvents.links.take();
+            serverEvents.links.take().expectFrame(60_000);
+            await().until(link::usesDatagrams);
+
+            var closeReason = link.getChannel().eventLoop().submit(() -> {
+                link.handleSilentDrop();
+                return link.getCloseReason();
+            });
+
+            assertThat(closeReason.get()).isNull();
+            assertThat(clientEvents.links.take().getId()).isGreaterThan(link.getId());
+            assertThat(clientEvents.closeReasons.take()).contains("dropped silently");
+        }
+    }
+
     /** The server's I/O thread is blocked for several retransmission timeouts, as in a paused process. */
     @Test
     @EnabledOnOs(OS.LINUX)

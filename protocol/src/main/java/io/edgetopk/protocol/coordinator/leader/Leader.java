@@ -122,7 +122,8 @@ public final class Leader {
     /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
     public void handleHello(SiteLink link, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
-        if (admission.requestSession(link, getLateTimeMs(nowMs), nowMs, output)
+        // A site that replaces a link has been reporting until now, and its next tick must not wait for other hellos.
+        if (admission.requestSession(link, session == null ? getLateTimeMs(nowMs) : nowMs, nowMs, output)
                 && session != null
                 && session.getLink().hello().logId() == link.hello().logId()) {
             endSession(link.siteId());
@@ -154,6 +155,9 @@ public final class Leader {
                         "a bulk frame of a site must be a report of one ranking, without a tick");
             }
             handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
+        } else if (message instanceof Message.Fragment && session.isConfirmed()) {
+            session.handleFragment(nowMs);
+            expectNextTick(session, nowMs, output);
         } else if (message instanceof BulkReceived received && session.isConfirmed()) {
             session.getPlanSender().handleBulkReceived(received.rankingIndex());
             plans.sendDuePlans(session, nowMs, output);

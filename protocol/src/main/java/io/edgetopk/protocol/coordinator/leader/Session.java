@@ -87,13 +87,12 @@ final class Session {
         term = state.getTerm();
         generation = site.getGeneration();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
-        heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
         List<StreamStart> starts = addChannels(state.rankings);
-        link.send(
+        int resumeBytes = link.send(
                 new Resume(
                         term,
                         number,
@@ -106,6 +105,9 @@ final class Session {
                         starts,
                         schedule),
                 output);
+        // The site cannot answer before the catalog has arrived. The factor allows for headers and retransmissions.
+        heardAtMs =
+                schedule.leaderTimeMs() + 2 * 1000L * resumeBytes / link.hello().linkBytesPerSecond();
     }
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
@@ -166,6 +168,11 @@ final class Session {
         boolean matches = resumed.term() == term && resumed.sessionNumber() == number;
         isConfirmed |= matches;
         return matches;
+    }
+
+    /** A report that takes long on the link keeps the session open. */
+    void handleFragment(long nowMs) {
+        heardAtMs = nowMs;
     }
 
     /** Takes the header of a report, which the seal times of its rankings refer to. */

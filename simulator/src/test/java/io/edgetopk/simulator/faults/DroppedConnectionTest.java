@@ -1,0 +1,72 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.simulator.network.Socket;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A firewall forgets a site's TCP connection, and its datagrams still pass. */
+final class DroppedConnectionTest {
+    private static final IntFunction<List<KeyCount>> TRAFFIC = siteIndex -> List.of(new KeyCount(Key.of("steady"), 1));
+
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void routineReportLargerThanDatagramIsInTime(long seed) throws IOException {
+        ScriptedCluster cluster = startWithDroppedConnection(seed, 80);
+
+        cluster.appendBatch(0, createNewKeys());
+
+        assertAllLive(cluster.runTraffic("default", 10 * SECOND_US, TRAFFIC));
+        assertThat(cluster.getSite(0).getHost().hasUsedBulkLane()).isFalse();
+    }
+
+    /** The leader writes to the connection when the datagrams come from a new address. */
+    @ParameterizedTest
+    @ValueSource(ints = {80, 110, 140, 170, 200, 230, 260, 290})
+    void connectionIsReplacedWithoutStaleAnswer(int roundTripMs) throws IOException {
+        ScriptedCluster cluster = startWithDroppedConnection(1, roundTripMs);
+
+        cluster.getSite(0).getHost().changeAddress();
+
+        assertAllLive(cluster.runTraffic("default", 15 * SECOND_US, TRAFFIC));
+        assertThat(cluster.getSite(0).getHost().getSockets()).hasSize(1).noneMatch(Socket::isBroken);
+    }
+
+    private ScriptedCluster startWithDroppedConnection(long seed, int roundTripMs) throws IOException {
+        var cluster = new ScriptedCluster(seed, 2, roundTripMs, 100);
+        cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC);
+        cluster.appendBatch(0, createNewKeys());
+        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC));
+        cluster.getSite(0).getHost().getSockets().forEach(Socket::dropSilently);
+        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC));
+        return cluster;
+    }
+
+    /** Returns keys whose report exceeds a datagram, and is within the routine lane's 150 ms of the link. */
+    private List<KeyCount> createNewKeys() {
+        List<KeyCount> events = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            byte[] bytes = new byte[64];
+            random.nextBytes(bytes);
+            events.add(new KeyCount(Key.of(Base64.getEncoder().encodeToString(bytes)), 1));
+        }
+        return events;
+    }
+
+    private static void assertAllLive(List<Answer> answers) {
+        assertThat(answers).extracting(Answer::status).containsOnly(Answer.Status.LIVE);
+    }
+}
