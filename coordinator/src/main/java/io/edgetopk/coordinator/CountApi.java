@@ -40,7 +40,7 @@ final class CountApi {
                         Query.class,
                         Reply.class,
                         TIMEOUT_MS,
-                        query -> throttle.submitQuery(query, MonotonicClock.getNowMs())
+                        query -> throttle.submitQuery(query, Key.of(query.key()).getLength(), MonotonicClock.getNowMs())
                                 .orElseGet(() -> CompletableFuture.completedFuture(new Reply(null))));
     }
 
@@ -67,7 +67,8 @@ final class CountApi {
                     429,
                     "rate_limited",
                     "the cluster takes one count query every " + CountThrottle.INTERVAL_MS + " ms, in bursts of "
-                            + CountThrottle.BURST_COUNT);
+                            + CountThrottle.BURST_COUNT + "; a query counts once more for every "
+                            + CountThrottle.KEY_BYTES_PER_QUERY + " bytes of its key");
         }
         KeyTotal.Group total = sumGroup(null, sites);
         return new KeyTotal(

@@ -14,6 +14,9 @@ final class CountThrottle<Q, R> {
     /** Enough for an operator to open the keys of one screen. */
     static final int BURST_COUNT = 20;
 
+    /** A query counts once for each such part of its key, so that a burst is a quarter of a second on a default link. */
+    static final int KEY_BYTES_PER_QUERY = 410;
+
     private final Function<Q, CompletableFuture<R>> runQuery;
     private final Map<Q, CompletableFuture<R>> startedQueries = new HashMap<>();
 
@@ -25,10 +28,11 @@ final class CountThrottle<Q, R> {
     }
 
     /** Returns empty if the query exceeds the rate. */
-    synchronized Optional<CompletableFuture<R>> submitQuery(Q query, long nowMs) {
+    synchronized Optional<CompletableFuture<R>> submitQuery(Q query, int keyByteCount, long nowMs) {
+        long costMs = INTERVAL_MS * (1 + keyByteCount / KEY_BYTES_PER_QUERY);
         startedQueries.values().removeIf(CompletableFuture::isDone);
-        if (!startedQueries.containsKey(query) && busyUntilMs - nowMs <= (BURST_COUNT - 1) * INTERVAL_MS) {
-            busyUntilMs = Math.max(busyUntilMs, nowMs) + INTERVAL_MS;
+        if (!startedQueries.containsKey(query) && busyUntilMs - nowMs + costMs <= BURST_COUNT * INTERVAL_MS) {
+            busyUntilMs = Math.max(busyUntilMs, nowMs) + costMs;
             startedQueries.put(query, runQuery.apply(query));
         }
         return Optional.ofNullable(startedQueries.get(query));

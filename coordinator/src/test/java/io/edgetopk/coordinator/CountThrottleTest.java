@@ -2,6 +2,7 @@ package io.edgetopk.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.Key;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,15 +18,23 @@ class CountThrottleTest {
     @Test
     void sharesQueriesInProgressAndLimitsTheOthers() {
         for (int query = 0; query < CountThrottle.BURST_COUNT; query++) {
-            assertThat(throttle.submitQuery(query, 60_000)).isPresent();
+            assertThat(throttle.submitQuery(query, 40, 60_000)).isPresent();
         }
-        assertThat(throttle.submitQuery(-1, 60_000)).isEmpty();
-        assertThat(throttle.submitQuery(0, 60_000)).containsSame(started.get(0));
+        assertThat(throttle.submitQuery(-1, 40, 60_000)).isEmpty();
+        assertThat(throttle.submitQuery(0, 40, 60_000)).containsSame(started.get(0));
 
         started.get(0).complete("done");
-        assertThat(throttle.submitQuery(0, 60_000 + CountThrottle.INTERVAL_MS - 1))
+        assertThat(throttle.submitQuery(0, 40, 60_000 + CountThrottle.INTERVAL_MS - 1))
                 .isEmpty();
-        assertThat(throttle.submitQuery(0, 60_000 + CountThrottle.INTERVAL_MS))
+        assertThat(throttle.submitQuery(0, 40, 60_000 + CountThrottle.INTERVAL_MS))
                 .containsSame(started.get(CountThrottle.BURST_COUNT));
+    }
+
+    @Test
+    void longestKeyTakesAWholeBurst() {
+        assertThat(throttle.submitQuery(0, Key.MAX_LENGTH, 60_000)).isPresent();
+        assertThat(throttle.submitQuery(1, 40, 60_000)).isEmpty();
+        assertThat(throttle.submitQuery(2, Key.MAX_LENGTH, 69_999)).isEmpty();
+        assertThat(throttle.submitQuery(2, Key.MAX_LENGTH, 70_000)).isPresent();
     }
 }

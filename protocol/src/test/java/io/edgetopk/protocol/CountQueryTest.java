@@ -52,6 +52,30 @@ class CountQueryTest {
         }
     }
 
+    @Test
+    void queriesWithLongKeysTakeAQuarterOfASlowLink() {
+        TestSite slowSite = cluster.sites.get(2);
+        slowSite.linkBytesPerSecond = 8000;
+        cluster.restart(slowSite);
+        cluster.runFor(5000);
+        cluster.sent.clear();
+        long startMs = cluster.getNowMs();
+
+        List<SiteCount> lastCounts = List.of();
+        for (int index = 0; index < 8; index++) {
+            lastCounts = cluster.queryCounts("x".repeat(1000) + index);
+        }
+
+        int byteCount = cluster.sent.stream()
+                .filter(sent -> sent.site() == slowSite && sent.message() instanceof Message.CountQuery)
+                .mapToInt(TestCluster.Sent::byteCount)
+                .sum();
+        assertThat(byteCount).isBetween(2000, (int) (2 * (cluster.getNowMs() - startMs + 1000) + 1010));
+        assertThat(lastCounts.get(0).stale()).isFalse();
+        cluster.runFor(3000);
+        assertThat(cluster.queryCounts("rare")).contains(countExactly(2, 105));
+    }
+
     private SiteCount countExactly(int siteIndex, long count) {
         TestSite site = cluster.sites.get(siteIndex);
         return new SiteCount(site.id, count, count, site.getWatermark(), Map.of(), site.getWatermark(), false);

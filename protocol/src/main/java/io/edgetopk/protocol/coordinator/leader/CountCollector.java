@@ -8,7 +8,6 @@ import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.state.MergedSites;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
-import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.CountReply;
 import java.util.Collection;
@@ -48,8 +47,9 @@ final class CountCollector {
         var message = new CountQuery(nextQueryId++, ranking.id, key);
         var query = new Query(ranking, key, nowMs + TIMEOUT_MS, new HashSet<>(), new HashMap<>(), listener);
         for (Session session : sessions) {
-            if (session.isConfirmed() && session.hasRanking(ranking.id)) {
-                session.getLink().send(message, Delivery.URGENT, output);
+            if (session.isConfirmed()
+                    && session.hasRanking(ranking.id)
+                    && session.getPlanSender().trySendQuery(message, nowMs, output)) {
                 // A session outlives its site's reachability by seconds, which no query should wait for.
                 if (ranking.getSite(session.getSiteId()).isReachable()) {
                     query.awaitedIds().add(session.getSiteId());

@@ -10,6 +10,7 @@ import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.LinkScheduler;
 import io.edgetopk.protocol.message.Message.Bulk;
+import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import java.util.ArrayList;
@@ -19,10 +20,16 @@ import java.util.List;
 final class PlanSender {
     private record Part(int rankingIndex, int rankingId, Payload plan, int byteCount) {}
 
+    /** Count queries take at most this share of the link, in bursts of this share of a second. */
+    private static final double QUERY_SHARE = 0.25;
+
     private final SiteLink link;
     private final long sessionNumber;
     private final KeyNames names;
     private final LinkScheduler<Part> scheduler;
+
+    /** When the queries that were sent would have ended at their share of the link. */
+    private double queriesEndMs = Double.NEGATIVE_INFINITY;
 
     PlanSender(SiteLink link, long sessionNumber, KeyNames names) {
         this.link = link;
@@ -38,6 +45,18 @@ final class PlanSender {
                 plan,
                 plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
         scheduler.addPart(rankingIndex, part, part.byteCount(), /* hasMoreKeys= */ false);
+    }
+
+    /** Returns false if earlier queries have used their share of the link, or if this one could not arrive in time. */
+    boolean trySendQuery(CountQuery query, long nowMs, Output output) {
+        double msPerByte = 1000.0 / link.hello().linkBytesPerSecond();
+        if (queriesEndMs > nowMs + 1000 || query.key().getLength() * msPerByte > CountCollector.TIMEOUT_MS) {
+            return false;
+        }
+        int byteCount = link.send(query, Delivery.URGENT, output);
+        scheduler.recordRoutineFrame(byteCount, nowMs);
+        queriesEndMs = Math.max(queriesEndMs, (double) nowMs) + byteCount * msPerByte / QUERY_SHARE;
+        return true;
     }
 
     void handleBulkReceived(int rankingIndex) {
