@@ -11,8 +11,11 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the frames of one direction and one {@link Lane} are in order, so each of those four has its own table.
  */
 public final class KeyNames {
-    /** A table gains one window in this time. A frame that is decoded later can refer to a dropped key, which ends the session. */
+    /** A table gains one window in this time. A frame that is longer in transit can refer to a dropped key, which ends the session. */
     private static final long PERIOD_MS = 10_000;
 
     /** Longer keys are not remembered, which bounds a session's memory. */
@@ -49,17 +52,24 @@ public final class KeyNames {
     private static final long NO_REFERENCE = -1;
 
     private static final class DeferredKeys {
-        final byte[] bytes;
+        final Header header;
         final int keyCount;
 
         @Nullable
         List<Key> keys;
 
-        DeferredKeys(byte[] bytes) {
-            this.bytes = bytes;
-            keyCount = bytes.length == 0 ? 0 : new BitReader(bytes).readInt("key count");
+        DeferredKeys(Header header) {
+            this.header = header;
+            keyCount = header.references().size();
         }
     }
+
+    /**
+     * The numbers of a frame's keys. {@code reader} is at its new keys.
+     *
+     * @param foreignKeys those in other tables than the frame's own, by reference
+     */
+    private record Header(BitReader reader, LongArrayList references, Map<Long, Key> foreignKeys) {}
 
     private final Queue<DeferredKeys> deferredKeys = new ArrayDeque<>();
     private long deferredKeyCount;
@@ -139,14 +149,14 @@ public final class KeyNames {
      * acknowledged, because routine frames may then refer to its keys.
      */
     public Supplier<List<Key>> deferBulkKeys(byte[] bytes) {
-        DeferredKeys deferred = new DeferredKeys(bytes);
+        DeferredKeys deferred = new DeferredKeys(readHeader(bytes, Lane.BULK));
         deferredKeys.add(deferred);
         deferredKeyCount += deferred.keyCount;
         return () -> {
             while (deferred.keys == null) {
                 DeferredKeys oldest = deferredKeys.remove();
                 deferredKeyCount -= oldest.keyCount;
-                oldest.keys = decodeKeys(oldest.bytes, Lane.BULK);
+                oldest.keys = readKeys(oldest.header, Lane.BULK);
             }
             return deferred.keys;
         };
@@ -154,27 +164,45 @@ public final class KeyNames {
 
     /** Decodes the keys of the next frame that has arrived in {@code lane}. */
     public List<Key> decodeKeys(byte[] bytes, Lane lane) {
-        if (bytes.length == 0) {
-            return List.of();
-        }
+        return readKeys(readHeader(bytes, lane), lane);
+    }
+
+    /** Looks up the keys of other tables at once, because those advance while a bulk frame waits. */
+    private Header readHeader(byte[] bytes, Lane lane) {
         BitReader reader = new BitReader(bytes);
+        Map<Long, Key> foreignKeys = new HashMap<>();
         long[] previousNumbers = new long[tables.size()];
         LongArrayList received = new LongArrayList();
-        for (int remaining = reader.readInt("key count"); remaining > 0; remaining--) {
+        for (int remaining = bytes.length == 0 ? 0 : reader.readInt("key count"); remaining > 0; remaining--) {
             if (reader.readBoolean()) {
                 int index = (int) reader.readBits(TABLE_BITS) ^ RECEIVED;
                 previousNumbers[index] += reader.readSigned(NUMBER_ORDER);
                 received.add(
                         checkRange("key number", previousNumbers[index], 0, Long.MAX_VALUE >> TABLE_BITS) << TABLE_BITS
                                 | index);
+                if (index != getReceivedTableIndex(lane)) {
+                    foreignKeys.put(
+                            received.getLong(received.size() - 1),
+                            tables.get(index).getKey(previousNumbers[index]));
+                }
             } else {
                 received.add(NO_REFERENCE);
             }
         }
+        return new Header(reader, received, foreignKeys);
+    }
+
+    private static int getReceivedTableIndex(Lane lane) {
+        return RECEIVED | (lane == Lane.BULK ? BULK : 0);
+    }
+
+    private List<Key> readKeys(Header header, Lane lane) {
+        BitReader reader = header.reader();
+        LongArrayList received = header.references();
         int newCount = (int) received.longStream()
                 .filter(reference -> reference == NO_REFERENCE)
                 .count();
-        int tableIndex = RECEIVED | (lane == Lane.BULK ? BULK : 0);
+        int tableIndex = getReceivedTableIndex(lane);
         int rememberedCount = newCount == 0 ? 0 : newCount - reader.readInt("unremembered key count", 0, newCount);
         Iterator<Key> newKeys = (newCount == 0
                         ? List.<Key>of()
@@ -185,7 +213,9 @@ public final class KeyNames {
         for (long reference : received) {
             Key key = reference == NO_REFERENCE
                     ? interner.apply(newKeys.next())
-                    : tables.get((int) reference & TABLE_MASK).getKey(reference >> TABLE_BITS);
+                    : Objects.requireNonNullElseGet(
+                            header.foreignKeys().get(reference),
+                            () -> tables.get(tableIndex).getKey(reference >> TABLE_BITS));
             if (reference == NO_REFERENCE && rememberedCount-- > 0) {
                 rememberKey(tableIndex, key);
             }

@@ -75,6 +75,19 @@ class KeyNamesTest {
     }
 
     @Test
+    void deferredFrameKeepsTheKeysThatOtherTablesDropMeanwhile() {
+        List<Key> keys = createKeys(2);
+        transfer(site, leader, keys.subList(0, 1), Lane.ROUTINE);
+        transfer(leader, site, keys.subList(1, 2), Lane.BULK);
+        Supplier<List<Key>> deferred = leader.deferBulkKeys(site.encodeKeys(keys, Lane.BULK, true, nowMs));
+        for (; nowMs < 40_000; nowMs += 10_000) {
+            transfer(site, leader, createKeys(2000), Lane.ROUTINE);
+            transfer(leader, site, createKeys(2000), Lane.BULK);
+        }
+        assertThat(deferred.get()).isEqualTo(keys);
+    }
+
+    @Test
     void forgottenNumberIsRejected() {
         List<Key> keys = createKeys(1);
         transfer(site, leader, keys, Lane.BULK);
