@@ -25,6 +25,9 @@ final class RelayConnector {
     private static final int ATTEMPTS_BEFORE_BACKOFF = 3;
     private static final int MAX_BACKOFF_EXPONENT = 4;
 
+    /** Each timeout doubles the next one, up to 13 minutes, because a large catalog takes long on a slow link. */
+    private static final int MAX_TIMEOUT_EXPONENT = 8;
+
     private final Function<InetSocketAddress, CompletableFuture<Link>> connector;
     private final RandomGenerator random;
     private @Nullable CompletableFuture<Link> attempt;
@@ -32,6 +35,7 @@ final class RelayConnector {
     private long backoffMs;
     private int nextReplicaIndex;
     private int unconfirmedCount;
+    private int timeoutExponent;
     private boolean wasLeaderLink;
     private boolean isClosed;
 
@@ -63,6 +67,7 @@ final class RelayConnector {
         if (!needsRelay) {
             unconfirmedCount = 0;
             backoffMs = 0;
+            timeoutExponent = 0;
         }
         if (attempt == null) {
             return;
@@ -72,11 +77,13 @@ final class RelayConnector {
                 && attempt.isDone()
                 && leaderLinkId.equals(OptionalLong.of(attempt.join().getId()))) {
             wasLeaderLink = true;
-        } else if (hasFailed
-                || wasLeaderLink
-                || !needsRelay
-                || nowMs - attemptStartMs >= CONFIRMATION_TIMEOUT_MS + backoffMs) {
+        } else if (hasFailed || wasLeaderLink || !needsRelay) {
             endAttempt("the relayed link is not the leader's");
+        } else if (nowMs - attemptStartMs >= (CONFIRMATION_TIMEOUT_MS << timeoutExponent) + backoffMs) {
+            if (unconfirmedCount >= ATTEMPTS_BEFORE_BACKOFF) {
+                timeoutExponent = Math.min(timeoutExponent + 1, MAX_TIMEOUT_EXPONENT);
+            }
+            endAttempt("the leader has not answered on the relayed link");
         }
     }
 

@@ -39,6 +39,26 @@ final class RelayConnectorTest {
     }
 
     @Test
+    void timeoutGrowsUntilALargeCatalogCanArrive() {
+        List<Long> startTimesMs = new ArrayList<>();
+        var slowRelay = new RelayConnector(
+                address -> {
+                    startTimesMs.add(nowMs);
+                    return new CompletableFuture<>();
+                },
+                new SplittableRandom(1));
+        for (; nowMs < 300_000; nowMs += 100) {
+            slowRelay.closeUnusedLink(OptionalLong.empty(), true, nowMs);
+            slowRelay.openLink(REPLICAS, nowMs);
+        }
+
+        assertThat(startTimesMs).startsWith(0L, 3000L, 6000L, 9000L);
+        int lastIndex = startTimesMs.size() - 1;
+        assertThat(startTimesMs.get(lastIndex) - startTimesMs.get(lastIndex - 1))
+                .isGreaterThan(60_000);
+    }
+
+    @Test
     void closedConnectorMakesNoAttempt() {
         relay.close();
         searchFor(3000);

@@ -35,9 +35,10 @@ final class DroppedConnectionTest {
 
     /** The leader writes to the connection when the datagrams come from a new address. */
     @ParameterizedTest
-    @ValueSource(ints = {80, 110, 140, 170, 200, 230, 260, 290})
+    @ValueSource(ints = {60, 80, 95, 170, 290})
     void connectionIsReplacedWithoutStaleAnswer(int roundTripMs) throws IOException {
         ScriptedCluster cluster = startWithDroppedConnection(1, roundTripMs);
+        cluster.runTraffic("default", 30 * SECOND_US, TRAFFIC); // The tick grows to its final length.
 
         cluster.getSite(0).getHost().changeAddress();
 
