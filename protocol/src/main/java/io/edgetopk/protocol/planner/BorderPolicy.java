@@ -131,7 +131,7 @@ final class BorderPolicy {
                 isClose ? current.borderShare() : share,
                 CapacityPolicy.chooseCapacity(input, current.capacity()),
                 holdCut,
-                CapacityPolicy.chooseDormancyThreshold(input, current.dormancyThreshold()),
+                CapacityPolicy.chooseDormancyThreshold(input, current),
                 current.precisionBits());
     }
 

@@ -27,6 +27,9 @@ final class CapacityPolicy {
 
     private static final int SHRINK_RATIO = 8;
 
+    /** A site's share that has grown by at most this fraction is not worth a plan while the sites have room. */
+    private static final double SHARE_TOLERANCE = 1.0 / 16;
+
     private CapacityPolicy() {}
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */
@@ -45,13 +48,14 @@ final class CapacityPolicy {
         boolean isTieDecided = input.isProved()
                 && input.getReachableBorderSum() >= input.reachableResult().getKthEstimate();
         boolean grows = needed > current && !hasGrowingBacklog && !isTieDecided;
-        return Math.min(input.maxSiteCapacity(), grows || needed < current / SHRINK_RATIO ? needed : current);
+        return Math.min(
+                getStableMaxCapacity(input, current), grows || needed < current / SHRINK_RATIO ? needed : current);
     }
 
     /** A window has no dormant keys, because nothing would remove them when they expire. */
-    static int chooseDormancyThreshold(PlannerInput input, int current) {
-        int threshold = Math.min(getBaseUnits(input), input.maxSiteCapacity() / 2);
-        boolean isNeeded = current > 0 || getMaxUnits(input) > threshold;
+    static int chooseDormancyThreshold(PlannerInput input, Limits current) {
+        int threshold = Math.min(getBaseUnits(input), getStableMaxCapacity(input, current.capacity()) / 2);
+        boolean isNeeded = current.dormancyThreshold() > 0 || getMaxUnits(input) > threshold;
         return isNeeded && !input.hasGrowingBacklog() && input.hasDormantCapacity() && !input.hasWindow()
                 ? threshold
                 : 0;
@@ -64,6 +68,13 @@ final class CapacityPolicy {
                 Math.max(0, limits.capacity() - 2 * input.result().k()));
         return limits.capacity()
                 - (reservedUnits == 0 || canTrackAllKeys(input, limits.capacity()) ? 0 : reservedUnits);
+    }
+
+    /** The shares follow the entries, and those follow the plans, so adopting each small rise could alternate for ever. */
+    private static int getStableMaxCapacity(PlannerInput input, int current) {
+        int maxCapacity = input.maxSiteCapacity();
+        boolean hasRoom = getMaxUnits(input) < current / 2;
+        return hasRoom && current >= (1 - SHARE_TOLERANCE) * maxCapacity ? Math.min(current, maxCapacity) : maxCapacity;
     }
 
     /** Returns true if no keys are waiting, and {@code capacity} holds every key that a site tracks or a plan could name. */

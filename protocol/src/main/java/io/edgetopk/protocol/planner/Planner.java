@@ -22,12 +22,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to change the sites' rules. It changes them for one of three reasons:
+ * Decides when to change the sites' rules. It changes them for one of four reasons:
  *
  * <ol>
  *   <li>the order is unproved, which starts a resolution round for the exact counts of the unproved keys;
  *   <li>the slack is about to run out, so one plan now is cheaper than a round in the next tick;
- *   <li>wider guards would save more bytes than the plan takes.
+ *   <li>wider guards would save more bytes than the plan takes;
+ *   <li>the sites are idle, and some have not been asked for the count of a ranked key.
  * </ol>
  *
  * <p>A poor decision costs bytes or time, never a wrong answer: the verifier does not trust the planner.
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     /** What the planner is doing. */
     private enum State {
-        /** The order is proved. A plan for the second or third reason takes effect in the next tick. */
+        /** The order is proved. A plan for any reason but the first takes effect in the next tick. */
         MONITORING,
         /** A key that no site tracks could be ranked, or no site is reachable. Only the limits and the prefix are planned. */
         LOWERING_BORDERS,
@@ -59,6 +60,9 @@ public final class Planner {
 
     /** Below this multiple of the borders' sum, a rank of the prefix is left to the noise of the untracked keys. */
     private static final double MIN_PREFIX_BORDER_RATIO = 2;
+
+    /** A share of the border that falls by this factor at once shows that a window has lost nearly all its counts. */
+    private static final int NEW_PERIOD_BORDER_RATIO = 16;
 
     /**
      * Two totals within the rounding of each other cost a round. Under Zipf's law that happens in a tick with a probability of
@@ -91,6 +95,7 @@ public final class Planner {
 
     private List<Coverage> reactivatedCuts = List.of();
 
+    private List<PlannerInput.Counts> previousCounts = List.of();
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
 
@@ -103,6 +108,8 @@ public final class Planner {
             return new Decision(targets, false, Set.of());
         }
         updatedAtMs = input.nowMs();
+        boolean isAtRest = input.getReachableCounts().equals(previousCounts);
+        previousCounts = input.getReachableCounts();
         WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
@@ -112,6 +119,9 @@ public final class Planner {
         if (!input.reachableResult().borderProved()
                 || input.getReachableCertificates().isEmpty()) {
             state = State.LOWERING_BORDERS;
+            if (resolving && limits.borderShare() < targets.limits().borderShare() / NEW_PERIOD_BORDER_RATIO) {
+                limits = limits.withPrecision(0); // The rounding of the old sums hides which keys have any weight.
+            }
             // Which keys matter at rank k shows only when the borders are down.
             Map<Key, Target> retained = watchListTrimmer.trimForNewKeys(input, limits, targets.watchList());
             watchListFull &= retained.size() == targets.watchList().size();
@@ -138,7 +148,10 @@ public final class Planner {
         Outlook outlook = new Outlook(input, trends, forecasts, exactKeys);
         unchangedOutlook = resolving ? null : outlook;
         boolean planNeeded = !limits.equals(targets.limits())
-                || (!watchListFull && (roundNeeded || forecasts.stream().anyMatch(this::isSlackRunningOut)));
+                || (!watchListFull
+                        && (roundNeeded
+                                || forecasts.stream().anyMatch(this::isSlackRunningOut)
+                                || (isAtRest && hasUnwatchedRange(input))));
         if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
             releaseCutIfStalled(input, watchListFull);
             return new Decision(targets, !input.isProved(), roundKeys);
@@ -311,6 +324,14 @@ public final class Planner {
 
     private static boolean isDormant(Key key, Map<Key, Trend> trends) {
         return Objects.requireNonNull(trends.get(key)).isDormant;
+    }
+
+    /** A site that does not track a ranked key bounds it by its border, even when it is idle. */
+    private boolean hasUnwatchedRange(PlannerInput input) {
+        return input.isProved()
+                && input.reachableResult().getRanking().stream()
+                        .anyMatch(bounds -> bounds.lower() < bounds.upper()
+                                && !targets.watchList().containsKey(bounds.key()));
     }
 
     private boolean isSlackRunningOut(Forecast forecast) {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 /** The planner against sites that adopt its plans at once. A tick runs rounds until the planner needs none. */
 class PlannerTest {
     private static final int K = 3;
-    private static final int MAX_CAPACITY = 10_000;
 
     private final Planner planner = new Planner();
     private final DormantKeys dormantKeys = new DormantKeys();
@@ -39,6 +38,7 @@ class PlannerTest {
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
     private final Random random = new Random(1);
     private Targets targets = Targets.NONE;
+    private int maxCapacity = 10_000;
     private long nowMs;
     private int roundCount;
     private int planCount;
@@ -72,6 +72,19 @@ class PlannerTest {
         roundCount = planCount = 0;
         runTicks(100, rates);
         assertThat(roundCount + planCount).isZero();
+    }
+
+    @Test
+    void smallChangesOfTheShareNeedNoPlanAtRest() {
+        maxCapacity = 332;
+        runTicks(20, Map.of("a", 4000, "b", 3000, "c", 2000));
+        runTicks(20, Map.of());
+        planCount = 0;
+        for (int tick = 0; tick < 10; tick++) {
+            maxCapacity = tick % 2 == 0 ? 335 : 332;
+            runTicks(1, Map.of());
+        }
+        assertThat(planCount).isZero();
     }
 
     @Test
@@ -143,7 +156,7 @@ class PlannerTest {
                 .map(site -> new PlannerInput.Site(verifier.getCertificate(site.id), true))
                 .toList();
         Planner.Decision decision = planner.update(new PlannerInput(
-                inputSites, verifier.getKeyTable(), result, result, false, MAX_CAPACITY, true, Set.of(), 1500, nowMs));
+                inputSites, verifier.getKeyTable(), result, result, false, maxCapacity, true, Set.of(), 1500, nowMs));
         boolean isChanged = !decision.targets().equals(targets);
         targets = decision.targets();
         PlanBuilder builder = new PlanBuilder(targets);

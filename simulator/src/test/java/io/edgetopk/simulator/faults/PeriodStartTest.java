@@ -18,18 +18,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Open bugs: answers that are over 2 s late although every site is up. Each test expects the bug's symptom, after a control
- * without its trigger. When a bug is fixed, its test must expect live answers instead.
- */
-final class KnownLateAnswerTest {
+/** A calendar ranking loses all its counts at the start of a period, and the tick leaves time for two rounds. */
+final class PeriodStartTest {
     private static final long HOUR_MS = 3_600_000;
 
     private final Random random = new Random(1);
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void knownBugHourlyRankingByWeightIsBlockedAtStartOfHour(long seed) throws IOException {
+    void hourlyRankingByWeightIsLiveAtStartOfHour(long seed) throws IOException {
         var cluster = new ScriptedCluster(seed, 5, 260, 1);
         var hourly = RankingDefinition.fromFields(Map.of("window", "hour"));
         cluster.createRanking("hourly", new RankingDefinition(Event.WEIGHTED, hourly.window(), 29, false));
@@ -40,13 +37,7 @@ final class KnownLateAnswerTest {
         cluster.runTraffic("hourly", untilHourUs - 5 * SECOND_US, traffic);
         assertAllLive(cluster.runTraffic("hourly", 5 * SECOND_US, traffic));
 
-        List<Answer> answers = cluster.runTraffic("hourly", 10 * SECOND_US, traffic);
-
-        assertThat(answers)
-                .as("the known bug: the rounds of a cold start take longer than the tick leaves")
-                .anyMatch(answer -> answer.blockedReason() == Answer.BlockedReason.RESOLVING
-                        && answer.sites().stream().allMatch(Answer.Site::reachable));
-        assertAllLive(answers.subList(answers.size() - 10, answers.size()));
+        assertAllLive(cluster.runTraffic("hourly", 10 * SECOND_US, traffic));
     }
 
     private static void assertAllLive(List<Answer> answers) {
