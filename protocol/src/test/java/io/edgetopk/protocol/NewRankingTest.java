@@ -9,10 +9,27 @@ import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first reports of a ranking that is created in a running cluster. */
 class NewRankingTest {
     private final TestCluster cluster = new TestCluster(4, new CoordinatorSettings(2, false, 100_000));
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 1", "0, -30000, 1", "1500, 0, 1", "3000, 0, 0", "3000, 30000, 0"})
+    void onlyTheDelayOfACatalogMakesItLate(long delayMs, long leaderErrorMs, int expectedTimelyCount) {
+        TestSite site = cluster.sites.get(0);
+        cluster.leaderEpochOffsetMs = leaderErrorMs;
+        cluster.runFor(5000);
+        cluster.extraDelayMs = (receiver, message) -> receiver == site ? delayMs : 0;
+
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h"))));
+        cluster.runFor(5000);
+
+        assertThat(site.registration.catalog().findEntry("recent")).isPresent();
+        assertThat(site.timelyCatalogCount).isEqualTo(expectedTimelyCount);
+    }
 
     @Test
     void plannerWaitsForTheFirstReportsOfAQuorum() {

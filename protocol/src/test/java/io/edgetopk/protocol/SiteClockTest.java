@@ -62,6 +62,25 @@ class SiteClockTest {
         assertThat(measureReportOffsetMs()).isBetween(-2L * delayMs - 40, 0L);
     }
 
+    /** A gain below 40 ms causes no schedule. */
+    @Test
+    void siteWhoseClockHasGainedIsStaleInTime() {
+        cluster.sites.forEach(nearSite -> nearSite.delayMs = 1);
+        cluster.runFor(60_000);
+        site.clockOffsetMs += 35;
+        cluster.runFor(10_000);
+        cluster.sent.clear();
+        while (cluster.sent.stream().noneMatch(sent -> sent.site() == site && sent.message() instanceof Report)) {
+            cluster.runFor(1);
+        }
+        cluster.runFor(100);
+        cluster.dropLinks(site);
+
+        cluster.runFor(1901);
+
+        assertThat(cluster.getAnswer().sites().get(0).stale()).isTrue();
+    }
+
     /** Returns how much later than {@code referenceSite} the site sends the report of one tick. */
     private long measureReportOffsetMs() {
         cluster.runFor(3000);

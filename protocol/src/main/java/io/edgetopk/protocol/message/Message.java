@@ -130,8 +130,13 @@ public sealed interface Message {
      * Leader to site: the rankings have changed.
      *
      * @param streams one for each entry of {@code catalog} that the site's labels select and the session lacks
+     * @param sentAtMs on the leader's monotonic clock; 0 below version 4
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) implements Message {}
+    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long sentAtMs) implements Message {
+        public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
+            this(catalog, streams, 0);
+        }
+    }
 
     /**
      * Either end: a {@link Report} or a {@link PlanUpdate} in the bulk {@link Lane}. It can arrive after its session has ended.

@@ -90,6 +90,9 @@ public final class MessageCodec {
             writer.writeEnum(Type.CATALOG_UPDATE);
             update.catalog().write(writer, version);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
+            if (version > 3) {
+                writer.writeLong(update.sentAtMs());
+            }
         } else if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
             ReportCodec.writeReport(writer, report, version);
@@ -176,7 +179,10 @@ public final class MessageCodec {
                         checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS));
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
-                new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
+                new CatalogUpdate(
+                        RankingCatalog.read(reader, version),
+                        reader.readList(() -> readStreamStart(reader)),
+                        version > 3 ? reader.readLong() : 0);
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));

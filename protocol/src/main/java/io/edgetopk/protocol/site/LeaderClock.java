@@ -81,6 +81,11 @@ final class LeaderClock {
         schedule = received;
     }
 
+    /** Returns a lower bound on the leader's monotonic clock. */
+    long getLeaderTimeMs(long nowMs) {
+        return nowMs + offsetMs;
+    }
+
     /** Returns when the next tick is due, on the site's clock. */
     long getNextTickMs() {
         return nextTickMs - offsetMs;

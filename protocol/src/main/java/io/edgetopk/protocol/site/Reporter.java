@@ -13,6 +13,7 @@ import io.edgetopk.protocol.link.LinkScheduler;
 import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
+import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
@@ -20,6 +21,7 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
@@ -43,6 +45,9 @@ final class Reporter {
 
     /** Event counts are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
+
+    /** The creation of a ranking does not wait for a site that is cut off, which a longer delay of its catalog shows. */
+    private static final long MAX_CATALOG_DELAY_MS = 2000;
 
     /** By index, in order. */
     private final Map<Integer, RankingReporter> rankings = new LinkedHashMap<>();
@@ -91,6 +96,12 @@ final class Reporter {
                 rankings.remove(reporter.index);
             }
         }
+    }
+
+    /** Returns true if {@code update} has taken much longer than its bytes need on the link. No wall clock affects that. */
+    boolean isLate(CatalogUpdate update, long nowMs) {
+        double transferMs = 1000.0 * MessageCodec.encode(update).length / scheduler.getBytesPerSecond();
+        return clock.getLeaderTimeMs(nowMs) - update.sentAtMs() > MAX_CATALOG_DELAY_MS + transferMs;
     }
 
     void handleSchedule(Schedule schedule, long nowMs) {

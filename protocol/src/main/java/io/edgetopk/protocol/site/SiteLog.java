@@ -10,7 +10,7 @@ public interface SiteLog extends LogMetadata {
      */
     void saveRegistrationAndSync(Registration registration);
 
-    /** Does the same for a catalog that arrives during a session, whose adoption the creator of a ranking waits for. */
+    /** Does the same for a catalog that has arrived in time during a session, so that every saved batch precedes its rankings' creation. */
     default void saveCatalogUpdateAndSync(Registration registration) {
         saveRegistrationAndSync(registration);
     }

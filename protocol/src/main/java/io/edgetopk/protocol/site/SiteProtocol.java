@@ -249,7 +249,7 @@ public final class SiteProtocol implements LinkProtocol {
             } else if (message instanceof BulkReceived received) {
                 reporter.handleBulkReceived(received.rankingIndex());
             } else if (message instanceof CatalogUpdate update) {
-                handleCatalogUpdate(linkId, reporter, update, output);
+                handleCatalogUpdate(linkId, reporter, update, nowMs, output);
             } else if (message instanceof Schedule schedule) {
                 reporter.handleSchedule(schedule, nowMs);
             } else if (message instanceof CountQuery query) {
@@ -283,7 +283,7 @@ public final class SiteProtocol implements LinkProtocol {
             gate.handleDivergence();
         }
         if (!received.equals(saved)) {
-            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume));
+            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume, false));
             return;
         }
         gate.handleSession();
@@ -304,7 +304,7 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
-    private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, Output output) {
+    private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
         RankingCatalog counted = update.catalog().selectForSite(settings.labels());
         if (saved.catalog().isNewerThan(update.catalog())
@@ -321,7 +321,7 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.versionEra(),
                 update.catalog(),
                 saved.labels());
-        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update));
+        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update, !session.isLate(update, nowMs)));
     }
 
     private void handleRegistrationSaved(StoreTask.SaveRegistration task, long nowMs, Output output) {

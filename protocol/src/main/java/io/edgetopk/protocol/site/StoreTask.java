@@ -24,8 +24,9 @@ public sealed interface StoreTask {
     record CertificateRequest(
             RankingReporter reporter, @Nullable Tick sealTick, List<Payload> plans, KeyBudget budget) {}
 
-    /** {@code answer} is the resume or the catalog update that {@code linkId} has brought. */
-    record SaveRegistration(Registration registration, long linkId, Message answer) implements StoreTask {}
+    /** {@code answer} is the resume or the catalog update that {@code linkId} has brought. Only an update can be {@code isTimely}. */
+    record SaveRegistration(Registration registration, long linkId, Message answer, boolean isTimely)
+            implements StoreTask {}
 
     record SaveClockCorrection(ClockCorrection correction) implements StoreTask {}
 

@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Output;
-import io.edgetopk.protocol.message.Message.CatalogUpdate;
 import io.edgetopk.protocol.message.Message.CountReply;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +43,7 @@ public record TaskRunner(
         } else if (task instanceof StoreTask.SealCut seal) {
             return new TaskResult.CutSealed(seal, log.sealCut(seal.rankingId(), seal.windowStartMs()));
         } else if (task instanceof StoreTask.SaveRegistration save) {
-            if (save.answer() instanceof CatalogUpdate) {
+            if (save.isTimely()) {
                 log.saveCatalogUpdateAndSync(save.registration());
             } else {
                 log.saveRegistrationAndSync(save.registration());

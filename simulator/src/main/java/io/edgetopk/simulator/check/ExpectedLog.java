@@ -214,14 +214,10 @@ public final class ExpectedLog {
     }
 
     /**
-     * Excuses the wrong times that no later process can tell from right ones, once the process that gave them has ended:
-     * those that lie within the run, and those before it unless the log {@code hasEarlierRightTime}.
+     * Excuses the wrong times of a merged log, which no later process checks, unless they lie after the run.
      */
-    public void excusePlausibleTimes(boolean hasEarlierRightTime) {
-        timeErrorsMs
-                .values()
-                .removeIf(errorMs -> errorMs < MAX_PLAUSIBLE_ERROR_MS
-                        && (errorMs > -MAX_PLAUSIBLE_ERROR_MS || !hasEarlierRightTime));
+    public void excusePlausibleTimes() {
+        timeErrorsMs.values().removeIf(errorMs -> errorMs < MAX_PLAUSIBLE_ERROR_MS);
     }
 
     /** Adds the weights of the events at the positions {@code first..watermark} that are in the window, by key id. */

@@ -9,7 +9,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Forwards to a log, and reports its cuts. */
-record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
+record ObservedLog(SiteLog log, Consumer<Cut> cutHandler, Consumer<ClockCorrection> correctionListener)
+        implements SiteLog {
     @Override
     public long getLogId() {
         return log.getLogId();
@@ -64,6 +65,7 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler) implements SiteLog {
 
     @Override
     public void saveClockCorrection(ClockCorrection correction) {
+        correctionListener.accept(correction);
         log.saveClockCorrection(correction);
     }
 }

@@ -14,7 +14,7 @@ final class RoundTripEstimator {
     /** The minimum of this many report ages excludes retransmissions and short pauses. */
     private static final int WINDOW = 4;
 
-    /** Above a link's jitter. A stale flag can be late by this much. */
+    /** Above a link's jitter. */
     private static final long MAX_DRIFT_MS = 40;
 
     /** A longer round trip is more likely a schedule that was delayed, so it is measured again from time to time. */
@@ -74,6 +74,14 @@ final class RoundTripEstimator {
     /** A site's clock that gains makes its reports look younger. A negative age shows a gain that the baseline hides. */
     long getMaxRewindMs() {
         return MAX_DRIFT_MS + Math.max(0, Math.max(0, baselineMs) - getWindowMinimum());
+    }
+
+    /** Returns how far the site's clock has gained since its last schedule. Its seal times are too late by that much. */
+    long getClockGainMs() {
+        if (sampleCount >= WINDOW) {
+            return getMaxRewindMs() - MAX_DRIFT_MS;
+        }
+        return sampleCount == 0 ? 0 : Math.max(0, -samples[sampleCount - 1]);
     }
 
     void handleScheduleSent() {

@@ -111,12 +111,12 @@ final class Session {
     }
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
-    List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
+    List<Integer> updateCatalog(RankingRegistry rankings, long nowMs, Output output) {
         channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
         channels.values()
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings)), output);
+        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), nowMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
@@ -261,8 +261,10 @@ final class Session {
         if (channel == null) {
             throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
         } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
-            channel.sealedAtMs =
-                    OptionalLong.of(report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs());
+            channel.sealedAtMs = OptionalLong.of(
+                    report.sealAgeMs() < 0
+                            ? RankedSite.UNKNOWN_TIME
+                            : tickTimeMs - report.sealAgeMs() - roundTrip.getClockGainMs());
         }
         long sealedAtMs = channel.sealedAtMs.orElseThrow(
                 () -> new MalformedDataException("the first report of a ranking must seal a cut"));

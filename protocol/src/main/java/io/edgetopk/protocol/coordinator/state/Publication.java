@@ -141,7 +141,9 @@ public final class Publication {
     }
 
     /** Publishes a new version if the proof or a flag differs from the current one. Without {@code scope}, the cause of a blockage stays. */
-    void refresh(Collection<RankedSite> allSites, @Nullable RankingScope scope, long nowMs, long minVersion) {
+    void refresh(Collection<RankedSite> allSites, @Nullable RankingScope scope, RankingState.Context context) {
+        long nowMs = context.monotonicMs();
+        long minVersion = context.minVersion();
         if (proof == null) {
             return;
         }
@@ -181,6 +183,10 @@ public final class Publication {
                     position.windowStartMs(),
                     position.mergedInto(),
                     state == SiteState.RETIRED ? 0 : site.status.laggingSenders()));
+        }
+        if (!anyFresh && context.featureLevel() > 3) {
+            // While any site is fresh, a new version follows within 2 s. Otherwise this one can outlast any lag.
+            sites.replaceAll(Publication::removeLag);
         }
         // A resolution that ends while the last proof is still fresh is normal operation.
         Blockage blockage = anyFresh || kind == Kind.PREFIX ? null : findBlockage(allSites, scope);
@@ -235,7 +241,7 @@ public final class Publication {
                 site.stale(),
                 site.reachable(),
                 site.state(),
-                0,
+                -1,
                 site.forked(),
                 site.clockOffsetMs(),
                 site.first(),

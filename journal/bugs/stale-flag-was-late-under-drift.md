@@ -1,0 +1,9 @@
+# The stale flag could be late when a site's clock gained
+
+- **Found by:** a model reading the guarantees.
+- **Symptom:** a site whose monotonic clock had gained 35 ms was shown as fresh over 2 s after its cut.
+- **Cause:** the leader corrects drift only from 40 ms on, and took the site's seal times as they came.
+- **Fix:** it subtracts the gain that it measures in the age of the reports.
+- **Rejected:** a fixed margin, which would take 40 ms from every answer's 2 s.
+- **Not fixed:** a gain before the round trip is measured shows only once it exceeds that round trip, so a fast slew can still delay the flag by half of one.
+- **Test:** `SiteClockTest.siteWhoseClockHasGainedIsStaleInTime`.
