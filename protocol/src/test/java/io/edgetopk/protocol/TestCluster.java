@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * Sites and one leader on a virtual clock, for scripted scenarios. Every answer is checked by brute force. A failover
@@ -53,6 +54,9 @@ final class TestCluster {
 
     /** Delays a message to the site, without delaying those after it. */
     ToLongBiFunction<TestSite, Message> extraDelayMs = (site, message) -> 0;
+
+    /** Delays a frame from a site. */
+    ToLongFunction<byte[]> uplinkDelayMs = frame -> 0;
 
     /** The committed entries, in the format of {@code golden/log-*.txt}. */
     final List<String> logLines = new ArrayList<>();
@@ -247,7 +251,7 @@ final class TestCluster {
             sent.add(new Sent(site, true, MessageCodec.decode(send.frame()), send.frame().length, nowMs));
             deliver(
                     send.linkId(),
-                    0,
+                    uplinkDelayMs.applyAsLong(send.frame()),
                     () -> handleCoordinatorOutput(
                             coordinator.handleMessage(send.linkId(), frameMutation.apply(site, send.frame()), nowMs)));
         }

@@ -40,6 +40,7 @@ final class TestSite implements SiteLog, JournalStore {
     boolean isDiskFull;
     boolean isAtTotalLimit;
     int laggingSenderCount;
+    int timelyCatalogCount;
 
     /** They take effect at the next start. */
     SortedMap<String, String> labels = new TreeMap<>();
@@ -173,6 +174,12 @@ final class TestSite implements SiteLog, JournalStore {
                 .entries()
                 .forEach(entry ->
                         adoptions.putIfAbsent(entry.id(), new Adoption(getWatermark() + 1, Coverage.NO_WINDOW)));
+    }
+
+    @Override
+    public void saveCatalogUpdateAndSync(Registration newRegistration) {
+        timelyCatalogCount++;
+        saveRegistrationAndSync(newRegistration);
     }
 
     @Override

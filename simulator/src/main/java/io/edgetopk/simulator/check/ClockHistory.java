@@ -43,6 +43,9 @@ public final class ClockHistory {
         /** No earlier than the time of the last batch, if no leader had confirmed the clock that gave it. */
         long lastUnconfirmedMs = Long.MIN_VALUE;
 
+        /** True from the end of a process whose last batch was unconfirmed until a later process agrees with a leader. */
+        boolean hasUnjudgedTimes;
+
         /** The longest time that a site has taken to read the schedule that opens a session. */
         long maxResumeDelayMs;
 
@@ -102,6 +105,20 @@ public final class ClockHistory {
             clock.unconfirmedLeadMs = 0;
         }
         clock.lastUnconfirmedMs = isConfirmed || knowsTrueTime ? Long.MIN_VALUE : timeMs + TOLERANCE_MS;
+    }
+
+    public void recordProcessStart(String siteId) {
+        getClock(siteId).hasUnjudgedTimes |= getClock(siteId).lastUnconfirmedMs != Long.MIN_VALUE;
+    }
+
+    /** The unconfirmed times of an ended process count as wrong, and their true times can be as late as {@code latestTimeMs}. */
+    public void recordAgreement(String siteId, long latestTimeMs) {
+        SiteClock clock = getClock(siteId);
+        if (clock.hasUnjudgedTimes) {
+            clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, Math.max(clock.lastUnconfirmedMs, latestTimeMs));
+            clock.hasUnjudgedTimes = false;
+            clock.lastUnconfirmedMs = Long.MIN_VALUE;
+        }
     }
 
     /** Records that a site has stopped for good. No leader can confirm the times of its last batches any more. */

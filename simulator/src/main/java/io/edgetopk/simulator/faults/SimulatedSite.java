@@ -44,9 +44,6 @@ abstract class SimulatedSite extends StorageServer {
     private long servingSinceUs;
     private boolean knowsTrueTime;
 
-    /** True once a batch was acknowledged while the site knew the true time. */
-    private boolean hasRightTime;
-
     private Supplier<RankingCatalog> catalogSupplier = () -> RankingCatalog.INITIAL;
     private @Nullable MergeAttempt mergeAttempt;
 
@@ -126,14 +123,17 @@ abstract class SimulatedSite extends StorageServer {
         Map<String, String> labels = isInRegion ? RankingCommands.REGION : Map.of("region", "other");
         expectedLog.labels.recordStart(labels);
         node.setLabels(labels);
-        expectedLog.excusePlausibleTimes(hasRightTime && !expectedLog.hasReplacedDisk());
         producer.abandonMistimedBatches(store.getWatermark());
+        context.clocks.recordProcessStart(getId());
         expectedLog.addLogId(store.getLogId());
         servingProcess = process;
         servingSinceUs = context.scheduler.getNowUs();
         knowsTrueTime = false;
         catalogSupplier = () -> store.getRegistration().orElseThrow().catalog();
-        node.runProtocol(new ObservedLog(store, cut -> expectedLog.recordCut(cut.getWatermark())));
+        node.runProtocol(new ObservedLog(
+                store,
+                cut -> expectedLog.recordCut(cut.getWatermark()),
+                correction -> context.clocks.recordAgreement(getId(), correction.latestTimeMs())));
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, store::maintain);
     }
@@ -192,7 +192,6 @@ abstract class SimulatedSite extends StorageServer {
             store.append(producer.encode(request, hasWeightedRanking), result -> {
                 results.add(result);
                 if (results.size() == requests.size()) {
-                    hasRightTime |= knowsTrueTime && result instanceof AppendResult.Saved saved && !saved.duplicate();
                     boolean delivered = !drawChance(random, RESPONSE_LOSS_RATE);
                     producer.handleResults(
                             requests, results, delivered, process.getScheduler().getNowUs());

@@ -27,7 +27,7 @@ final class SiteMerge {
         sourceCatalog = source.getCatalog();
         source.remove();
         context.clocks.recordRemoval(source.getId());
-        source.expectedLog.excusePlausibleTimes(/* hasEarlierRightTime= */ false);
+        source.expectedLog.excusePlausibleTimes();
         sourceDisk = source.copyDisk();
     }
 

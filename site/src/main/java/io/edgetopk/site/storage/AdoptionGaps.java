@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds the windows that a log adopts too late: it has saved events that they should count, and cannot add them.
+ * Finds the rankings that a log adopts too late: it has saved events that they should count, and cannot add them.
  *
  * @param batchTimes includes a group that waits for a mirror
  * @param toleranceMs a batch that is at most this much later than a ranking's creation time precedes the creation
@@ -19,8 +19,8 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
     /** How far a site's clock can be ahead of the leader's while they agree. */
     static final long CLOCK_TOLERANCE_MS = 2000;
 
-    /** How long the creation of a ranking waits for the sites that have a session. */
-    static final long CATALOG_UPDATE_TOLERANCE_MS = 15_000;
+    /** The creation waits for a site that gets its catalog in time, whatever the wall clocks show. */
+    static final long CATALOG_UPDATE_TOLERANCE_MS = Long.MAX_VALUE / 2;
 
     /** Returns the damage of each such window of {@code next}, by the number that its ranking will get. */
     Map<Integer, WindowDamage> findGaps(Registration next) {
@@ -50,7 +50,10 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
                 .isPresent();
         boolean isLate = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME
                 && batchTimes.hasBatchAfter(entry.createdAtMs() + toleranceMs);
-        return wasSelected && isLate && !entry.definition().window().isAllTime() ? batchTimes.getMaxTimeMs() : 0;
+        if (!wasSelected || !isLate) {
+            return 0;
+        }
+        return entry.definition().window().isAllTime() ? WindowDamage.PERMANENT_MS : batchTimes.getMaxTimeMs();
     }
 
     /** Returns the counts of the ranking whose closing entry is {@code entry}, if the log has them already. */

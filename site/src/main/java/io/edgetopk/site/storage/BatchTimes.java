@@ -7,7 +7,7 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 
 /**
  * The times of a log's batches, to within {@link #RESOLUTION_MS}. A time is <i>checked</i> if its process had found that
- * its clock agrees with the leader's. A later process judges those that are not.
+ * its clock agrees with the leader's. A later process treats the others as wrong.
  *
  * @param checkedMs the latest checked time, or 0
  * @param fromMs with {@code untilMs}, the range of the unchecked times since then. Both are 0 if there is none.
@@ -16,9 +16,6 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
     static final BatchTimes NONE = new BatchTimes(0, 0, 0);
 
     private static final long RESOLUTION_MS = 1000;
-
-    /** Two clocks that each agree with the leader's can differ by this much. */
-    private static final long TOLERANCE_MS = 4000;
 
     static BatchTimes readFrom(ByteReader input) {
         return new BatchTimes(input.readVarint(), input.readVarint(), input.readVarint());
@@ -51,9 +48,9 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
         return equals(NONE) ? 0 : Math.max(checkedMs + RESOLUTION_MS, untilMs) - 1;
     }
 
-    /** Adds the unchecked times to {@code correction} unless they lie between the checked time and the present. */
+    /** Adds the unchecked times to {@code correction} with their true times, which lie between the checked time and the present. */
     ClockCorrection extendCorrection(ClockCorrection correction) {
-        if (untilMs == 0 || (fromMs >= checkedMs - TOLERANCE_MS && untilMs <= correction.latestTimeMs())) {
+        if (untilMs == 0) {
             return correction;
         }
         return new ClockCorrection(

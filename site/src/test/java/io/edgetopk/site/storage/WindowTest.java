@@ -243,9 +243,8 @@ final class WindowTest {
 
     /** The last checked time is 100 s after the start, and the next process agrees at 200 s. */
     @ParameterizedTest
-    @CsvSource({"50,true", "150,false", "210,true"})
-    void uncheckedTimesOfAnEarlierProcessMustLieBetweenTwoAgreements(int second, boolean isMistimed)
-            throws IOException {
+    @CsvSource({"50,true", "150,true", "210,true"})
+    void uncheckedTimesOfAnEarlierProcessCountAsWrong(int second, boolean isMistimed) throws IOException {
         var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1, 1 << 20));
         fixture.saveRankings(null, createDefinition(RecordProjection.KEY, new Window.Sliding(600_000, 60_000)));
         fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));

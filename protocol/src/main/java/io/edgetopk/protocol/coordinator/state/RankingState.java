@@ -365,9 +365,9 @@ public final class RankingState {
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
-            publication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
-            prefixPublication.refresh(sites.values(), allScope, context.monotonicMs(), context.minVersion());
-            reachablePublication.refresh(sites.values(), reachableScope, context.monotonicMs(), context.minVersion());
+            publication.refresh(sites.values(), allScope, context);
+            prefixPublication.refresh(sites.values(), allScope, context);
+            reachablePublication.refresh(sites.values(), reachableScope, context);
         }
         currentView.update(context.featureLevel(), context.minVersion());
     }
@@ -375,7 +375,7 @@ public final class RankingState {
     /** Publishes the flags that have changed, without verifying. The scopes are not used, since a snapshot has none. */
     void publishFlags(Context context) {
         for (Publication each : List.of(publication, prefixPublication, reachablePublication)) {
-            each.refresh(sites.values(), null, context.monotonicMs(), context.minVersion());
+            each.refresh(sites.values(), null, context);
         }
         currentView.update(context.featureLevel(), context.minVersion());
     }
