@@ -141,8 +141,13 @@ public sealed interface Message {
      * Leader to site: the rankings have changed.
      *
      * @param streams one for each entry of {@code catalog} that the site's labels select and the session lacks
+     * @param sentAtMs on the leader's monotonic clock; 0 below version 4
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) implements Message {}
+    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long sentAtMs) implements Message {
+        public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
+            this(catalog, streams, 0);
+        }
+    }
 
     /**
      * Either end: a {@link Report} or a {@link PlanUpdate} in the bulk {@link Lane}. It can arrive after its session has ended.
@@ -217,6 +222,10 @@ public sealed interface Message {
             return new SiteStatus(clockOffsetMs, laggingSenders, eventCounts, newLabels);
         }
     }
+
+    /** From version 4 on: the next bytes of a large message. No other message of {@code lane} precedes the last one. */
+    @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
+    record Fragment(Lane lane, boolean isLast, byte[] bytes) implements Message {}
 
     /** Leader to site: asks for a key's count at the ranking's latest cut. It is outside the plans and the log. */
     record CountQuery(long queryId, int rankingId, Key key) implements Message {}

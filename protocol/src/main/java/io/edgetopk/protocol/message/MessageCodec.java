@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.BulkReceived;
 import io.edgetopk.protocol.message.Message.CatalogUpdate;
@@ -18,6 +19,7 @@ import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.ForkFound;
+import io.edgetopk.protocol.message.Message.Fragment;
 import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Probe;
@@ -63,7 +65,8 @@ public final class MessageCodec {
         BULK,
         BULK_RECEIVED,
         CONFIRMATION_REQUEST,
-        CONFIRMATION
+        CONFIRMATION,
+        FRAGMENT
     }
 
     private MessageCodec() {}
@@ -79,6 +82,11 @@ public final class MessageCodec {
             writer.writeUnsigned(bulk.sessionNumber());
             writer.writeLong(bulk.tickTimeMs());
             writer.writeTrailingBytes(encode(bulk.message(), version));
+        } else if (message instanceof Fragment fragment) {
+            writer.writeEnum(Type.FRAGMENT);
+            writer.writeEnum(fragment.lane());
+            writer.writeBoolean(fragment.isLast());
+            writer.writeTrailingBytes(fragment.bytes());
         } else if (message instanceof BulkReceived received) {
             writer.writeEnum(Type.BULK_RECEIVED);
             writer.writeUnsigned(received.rankingIndex());
@@ -86,6 +94,9 @@ public final class MessageCodec {
             writer.writeEnum(Type.CATALOG_UPDATE);
             update.catalog().write(writer, version);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
+            if (version > 3) {
+                writer.writeLong(update.sentAtMs());
+            }
         } else if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
             ReportCodec.writeReport(writer, report, version);
@@ -185,7 +196,12 @@ public final class MessageCodec {
             case CONFIRMATION -> new Confirmation(reader.readUnsigned());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
-                new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));
+                new CatalogUpdate(
+                        RankingCatalog.read(reader, version),
+                        reader.readList(() -> readStreamStart(reader)),
+                        version > 3 ? reader.readLong() : 0);
+            case FRAGMENT ->
+                new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));
             case BULK_RECEIVED -> new BulkReceived(reader.readInt("rankingIndex"));
         };

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message;
@@ -28,7 +29,6 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamStart;
-import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.List;
 import java.util.Objects;
@@ -119,7 +119,7 @@ public final class SiteProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             try {
                 if (locator.hasLink(linkId)) {
-                    dispatch(linkId, MessageCodec.decode(frame), nowMs, output);
+                    dispatch(linkId, locator.decodeFrame(linkId, frame), nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 closeLink(linkId, exception, nowMs, output);
@@ -235,6 +235,9 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
         locator.recordMessage(linkId, message, nowMs);
+        if (message instanceof Message.Fragment) {
+            return;
+        }
         if (message instanceof Resume resume) {
             handleResume(linkId, resume, nowMs, output);
         } else if (message instanceof Refusal refusal) {
@@ -266,7 +269,7 @@ public final class SiteProtocol implements LinkProtocol {
             } else if (message instanceof BulkReceived received) {
                 reporter.handleBulkReceived(received.rankingIndex());
             } else if (message instanceof CatalogUpdate update) {
-                handleCatalogUpdate(linkId, reporter, update, output);
+                handleCatalogUpdate(linkId, reporter, update, nowMs, output);
             } else if (message instanceof Confirmation confirmation) {
                 handleConfirmation(confirmation, output);
             } else if (message instanceof Schedule schedule) {
@@ -302,7 +305,7 @@ public final class SiteProtocol implements LinkProtocol {
             gate.closeUntilConfirmed(); // A full disk can prevent saving the diverged registration.
         }
         if (!received.equals(saved)) {
-            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume));
+            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume, false));
             return;
         }
         gate.handleSession();
@@ -345,7 +348,7 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
-    private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, Output output) {
+    private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
         RankingCatalog counted = update.catalog().selectForSite(labels);
         if (saved.catalog().isNewerThan(update.catalog())
@@ -362,7 +365,7 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.versionEra(),
                 update.catalog(),
                 saved.labels());
-        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update));
+        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update, !session.isLate(update, nowMs)));
     }
 
     private void handleRegistrationSaved(StoreTask.SaveRegistration task, long nowMs, Output output) {
@@ -489,8 +492,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** Returns the length of the frame. */
     private int send(long linkId, Message message, Delivery delivery, Output output) {
-        byte[] frame = MessageCodec.encode(message);
-        output.sends().add(new Output.Send(linkId, frame, settings.linkBytesPerSecond(), delivery));
-        return frame.length;
+        return Fragments.sendMessage(
+                linkId, message, FormatVersion.LATEST, settings.linkBytesPerSecond(), delivery, output);
     }
 }

@@ -87,13 +87,12 @@ final class Session {
         term = state.getTerm();
         generation = site.getGeneration();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
-        heardAtMs = schedule.leaderTimeMs();
         sentSchedule = schedule;
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
         List<StreamStart> starts = addChannels(state.rankings);
-        link.send(
+        int resumeBytes = link.send(
                 new Resume(
                         term,
                         number,
@@ -106,15 +105,18 @@ final class Session {
                         starts,
                         schedule),
                 output);
+        // The site cannot answer before the catalog has arrived. The factor allows for headers and retransmissions.
+        heardAtMs =
+                schedule.leaderTimeMs() + 2 * 1000L * resumeBytes / link.hello().linkBytesPerSecond();
     }
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
-    List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
+    List<Integer> updateCatalog(RankingRegistry rankings, long nowMs, Output output) {
         channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
         channels.values()
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings)), output);
+        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), nowMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
@@ -166,6 +168,11 @@ final class Session {
         boolean matches = resumed.term() == term && resumed.sessionNumber() == number;
         isConfirmed |= matches;
         return matches;
+    }
+
+    /** A report that takes long on the link keeps the session open. */
+    void handleFragment(long nowMs) {
+        heardAtMs = nowMs;
     }
 
     /** Takes the header of a report, which the seal times of its rankings refer to. */
@@ -254,8 +261,10 @@ final class Session {
         if (channel == null) {
             throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
         } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
-            channel.sealedAtMs =
-                    OptionalLong.of(report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs());
+            channel.sealedAtMs = OptionalLong.of(
+                    report.sealAgeMs() < 0
+                            ? RankedSite.UNKNOWN_TIME
+                            : tickTimeMs - report.sealAgeMs() - roundTrip.getClockGainMs());
         }
         long sealedAtMs = channel.sealedAtMs.orElseThrow(
                 () -> new MalformedDataException("the first report of a ranking must seal a cut"));
