@@ -56,10 +56,12 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
         if (untilMs == 0 || (fromMs >= checkedMs - TOLERANCE_MS && untilMs <= correction.latestTimeMs())) {
             return correction;
         }
+        // The true times precede the agreement. A later end would flag a whole period that starts just after it.
+        long agreedMs = correction.latestTimeMs() - TOLERANCE_MS;
         return new ClockCorrection(
                 correction.latestTimeMs(),
                 Math.min(Math.min(fromMs, checkedMs), correction.untilMs() == 0 ? fromMs : correction.fromMs()),
-                Math.max(Math.max(untilMs, correction.untilMs()), correction.latestTimeMs()));
+                Math.max(Math.max(untilMs, correction.untilMs()), agreedMs));
     }
 
     /** Returns what the unchecked times may have done to the windows of a log that no process will check again. */
