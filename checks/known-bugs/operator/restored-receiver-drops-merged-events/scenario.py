@@ -1,4 +1,4 @@
-"""A merged directory is deleted, as the manual says, and the receiver is then restored from a backup from before the merge."""
+"""A merged directory is deleted, against the manual, and the receiver is then restored from a backup from before the merge."""
 
 import shutil
 

@@ -3,6 +3,7 @@ package io.edgetopk.cli;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.RetiredDirectory;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
@@ -24,9 +25,9 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "merge",
         description = {
-            "Add the counts of a stopped, retired site to a running site.",
+            "Add the counts of a stopped site to a running site, and retire it.",
             "They count once, however often the command is interrupted or repeated. DIRECTORY must be the retired"
-                    + " site's final one, and cannot be started afterwards."
+                    + " site's final one, and cannot be started afterwards. Keep it as the backup of these counts."
         })
 final class MergeCommand implements Callable<Integer> {
     private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
@@ -52,7 +53,7 @@ final class MergeCommand implements Callable<Integer> {
                 connection.createBuilder().retryTimeout(RETRY_TIMEOUT).build();
         String siteId = new SiteClient(url, options).getStatus().site();
         try (Disk disk = FileDisk.open(directory);
-                RetiredDirectory retired = RetiredDirectory.open(disk)) {
+                RetiredDirectory retired = openRetired(disk)) {
             var receiver = new MergeSender(new AdminClient(List.of(url), options), siteId);
             boolean isNew = retired.mergeInto(siteId, receiver, new SecureRandom());
             spec.commandLine()
@@ -67,5 +68,10 @@ final class MergeCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private static RetiredDirectory openRetired(Disk disk) throws IOException {
+        ReplicaDirectory.completeInstallation(disk);
+        return RetiredDirectory.open(disk);
     }
 }

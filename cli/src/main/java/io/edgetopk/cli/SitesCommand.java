@@ -76,7 +76,8 @@ final class SitesCommand {
         String resource = getResource(siteId);
         confirmation.requireReply(
                 "This gives up the reported events of site " + siteId
-                        + " that its log no longer holds, and raises its generation.",
+                        + " that its log no longer holds, and raises its generation. A site that was merged"
+                        + " into it and that its log lacks stays uncounted until you merge that directory again.",
                 siteId);
         coordinators.postCommand(resource + "/reset", null);
     }

@@ -2,14 +2,20 @@ package io.edgetopk.coordinator;
 
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.RegisteredSite;
+import io.edgetopk.protocol.ranking.LogSummary;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RegisteredMerge;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,13 +33,18 @@ import org.jspecify.annotations.Nullable;
  * @param status that of the same ranking; null until the period is due
  * @param mistimedSiteIds the sites at which a wrong clock may have moved events into or out of the period
  * @param retirementTimesMs by site id; null below feature level 4, which does not record them
+ * @param mergedSites by id, the sites that another's certificate of the period includes
  */
 record ClosingPeriod(
         int id,
         Window.Closing window,
         @Nullable RankingStatus status,
         Set<String> mistimedSiteIds,
-        @Nullable Map<String, Long> retirementTimesMs) {
+        @Nullable Map<String, Long> retirementTimesMs,
+        Map<String, MergedSite> mergedSites) {
+    /** The events after {@code watermark} came too late for the period, or belong to later ones. */
+    record MergedSite(String receiverId, long watermark) {}
+
     static Optional<ClosingPeriod> capture(CoordinatorProtocol protocol, String rankingName) {
         return protocol.getCatalog().findClosingEntry(rankingName).map(entry -> {
             var window = (Window.Closing) entry.definition().window();
@@ -51,8 +62,31 @@ record ClosingPeriod(
                     window,
                     window.isDue() ? protocol.getStatus(entry) : null,
                     mistimedIds,
-                    protocol.getFeatureLevel() > 3 ? protocol.getRetirementTimesMs(rankingName) : null);
+                    protocol.getFeatureLevel() > 3 ? protocol.getRetirementTimesMs(rankingName) : null,
+                    window.isDue() ? findMergedSites(protocol, entry, window) : Map.of());
         });
+    }
+
+    private static Map<String, MergedSite> findMergedSites(
+            CoordinatorProtocol protocol, RankingCatalog.Entry entry, Window.Closing window) {
+        Map<String, MergedSite> mergedSites = new HashMap<>();
+        for (RegisteredSite receiver : protocol.getSites()) {
+            for (Coverage.MergedLog log : protocol.getCertificate(entry.name(), receiver.id())
+                    .orElse(Certificate.EMPTY)
+                    .coverage()
+                    .mergedLogs()) {
+                RegisteredMerge merge = protocol.getCatalog().merges().get(log.logId());
+                if (merge != null) {
+                    long watermark = merge.log()
+                            .rankings()
+                            .getOrDefault(window.countsId(), LogSummary.Ranking.UNKNOWN)
+                            .closedWatermarks()
+                            .getOrDefault(window.startMs(), log.watermark());
+                    mergedSites.put(merge.siteId(), new MergedSite(receiver.id(), watermark));
+                }
+            }
+        }
+        return mergedSites;
     }
 
     /**
@@ -106,7 +140,7 @@ record ClosingPeriod(
                 sites.add(removeLiveFlags(site));
             } else {
                 excludedIds.add(live.id());
-                if (!isRetired) {
+                if (!isRetired || isMergeUnproved(live, reported.keySet())) {
                     awaitedIds.add(live.id());
                 }
             }
@@ -134,6 +168,12 @@ record ClosingPeriod(
                 awaitedIds);
     }
 
+    /** The receiver's certificate has the site's events, and is newer than the last proof. */
+    private boolean isMergeUnproved(Answer.Site retired, Set<String> reportedIds) {
+        MergedSite merged = mergedSites.get(retired.id());
+        return merged != null && reportedIds.contains(merged.receiverId());
+    }
+
     /** A site that was cut off can have events of any period before its retirement, whatever it has reported. */
     private boolean hasLeftBefore(Answer.Site retired, long rankingCreatedAtMs) {
         if (retirementTimesMs == null) {
@@ -155,17 +195,19 @@ record ClosingPeriod(
 
     /** A closed period gets no more events, so only a wrong clock makes a site stale in it. */
     private Answer.Site removeLiveFlags(Answer.Site site) {
+        MergedSite merged = mergedSites.get(site.id());
+        long watermark = merged == null ? site.watermark() : Math.min(site.watermark(), merged.watermark());
         return new Answer.Site(
                 site.id(),
                 site.generation(),
-                site.watermark(),
+                watermark,
                 mistimedSiteIds.contains(site.id()),
                 site.reachable(),
                 site.state(),
                 -1,
                 site.forked(),
                 site.clockOffsetMs(),
-                site.first(),
+                Math.min(site.first(), watermark + 1),
                 site.windowStartMs(),
                 site.mergedInto(),
                 site.laggingSenders());

@@ -43,6 +43,8 @@ final class StateSequence {
         return new Answer.Site(id, 1, 1, false, true, state, 0, false, 0, 1, windowStartMs, null, 0);
     }
 
+    Map<String, ClosingPeriod.MergedSite> mergedSites = Map.of();
+
     /** The answers' version is {@code elapsedMs}, the true time since {@link #START_MS}. */
     void applyEntry(long elapsedMs) {
         List<RegisteredSite> registered = new ArrayList<>();
@@ -61,7 +63,8 @@ final class StateSequence {
                             closing,
                             status,
                             Set.of(),
-                            featureLevel > 3 ? retirementTimesMs : null));
+                            featureLevel > 3 ? retirementTimesMs : null,
+                            mergedSites));
         }
         var stamp = new Stamp(term, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
         previous = current;

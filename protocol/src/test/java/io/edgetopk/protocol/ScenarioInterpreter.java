@@ -67,9 +67,25 @@ final class ScenarioInterpreter {
             case "disk" -> site.isDiskFull = arguments.get(0).equals("full");
             case "total-limit" -> site.isAtTotalLimit = arguments.get(0).equals("reached");
             case "failover" -> cluster.failOver();
-            case "rebuild" -> rebuildCluster();
+            case "rebuild" ->
+                rebuildCluster(words.size() > 1 ? words.subList(1, words.size()) : List.copyOf(processes.keySet()));
             case "initialize" -> initializeEmptyCluster(Long.parseLong(subject), parseOptions(arguments));
             case "merge" -> processes.get(arguments.get(0)).mergedSites.add(site);
+            case "lose-merges" -> site.mergedSites.clear();
+            case "register-merge", "confirm-merge" -> {
+                Message.MergeReply reply = cluster.askForMerge(
+                        processes.get(arguments.get(0)),
+                        site.createMergeSource(parseLabels(arguments.subList(1, arguments.size()))
+                                .getOrDefault("marker", "")),
+                        words.get(0).equals("confirm-merge"));
+                output.add((reply.outcome() + " " + reply.cause()).strip());
+            }
+            case "counted" ->
+                output.add(Long.toString(cluster.coordinator
+                        .getRankings()
+                        .get(subject)
+                        .eventCounts()
+                        .counted()));
             case "replicas-support" ->
                 cluster.coordinator.handleGroupFeatureLevel(Integer.parseInt(subject), cluster.getNowMs());
             case "retire" -> cluster.commit(Commands.retire(subject)).ifPresent(output::add);
@@ -130,9 +146,9 @@ final class ScenarioInterpreter {
     }
 
     /** Loses every coordinator disk. The sites are disconnected afterwards. */
-    private void rebuildCluster() {
+    private void rebuildCluster(List<String> roster) {
         cluster.startEmptyCoordinator();
-        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.copyOf(processes.keySet())));
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, roster));
     }
 
     /** Like {@link #rebuildCluster}, with any cluster id and without a roster. */

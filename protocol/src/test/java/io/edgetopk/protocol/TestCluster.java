@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.StoreTask;
 import io.edgetopk.protocol.site.TaskRunner;
@@ -208,6 +209,18 @@ final class TestCluster {
             runFor(10);
         }
         return counts;
+    }
+
+    /** Repeats the request until the reply is final, for at most 3 s, and returns the last reply. */
+    Message.MergeReply askForMerge(TestSite receiver, MergeSource source, boolean isCommitted) {
+        Deque<Message.MergeReply> replies = new ArrayDeque<>();
+        receiver.protocol.setMergeReplyListener(replies::add);
+        for (int id = 0; id < 15 && replies.stream().noneMatch(Message.MergeReply::isFinal); id++) {
+            handleSiteOutput(
+                    receiver, receiver.protocol.sendMergeRequest(new Message.MergeRequest(id, source, isCommitted)));
+            runFor(200);
+        }
+        return replies.getLast();
     }
 
     void runFor(long durationMs) {

@@ -2,6 +2,9 @@ package io.edgetopk.protocol;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
@@ -86,6 +89,19 @@ final class TestSite implements SiteLog, JournalStore {
         copy.adoptions.putAll(adoptions);
         copy.endedIncarnations.putAll(endedIncarnations);
         return copy;
+    }
+
+    /** Describes this site's data directory as the source of a merge. */
+    MergeSource createMergeSource(String markedReceiverId) {
+        var log = new LogSummary(logId, getWatermark(), new TreeMap<>());
+        adoptions.forEach((rankingId, adoption) -> log.rankings()
+                .put(
+                        rankingId,
+                        new LogSummary.Ranking(
+                                new EventCounts(getWatermark() - adoption.first() + 1, 0, 0), new TreeMap<>())));
+        SortedMap<Long, Long> endWatermarks = new TreeMap<>(endedIncarnations);
+        endWatermarks.put(incarnationId, getWatermark());
+        return new MergeSource(log, endWatermarks, markedReceiverId);
     }
 
     void start(long newIncarnationId, long nowMs) {
@@ -189,6 +205,7 @@ final class TestSite implements SiteLog, JournalStore {
             return createFilteredCut(adoption);
         }
         Map<Key, Long> counts = countEvents(events, adoption);
+        mergedSites.forEach(merged -> merged.sealedEvents.put(merged.getWatermark(), List.copyOf(merged.events)));
         mergedSites.forEach(
                 merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
         Window window = ranking.definition().window();

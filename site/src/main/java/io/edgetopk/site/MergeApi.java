@@ -4,6 +4,9 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.message.Message.MergeReply;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.transport.http.AccessScope;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
@@ -43,20 +47,45 @@ public final class MergeApi {
         return Cbor.MAPPER.writeValueAsBytes(step);
     }
 
-    static void register(Router router, IngestQueue queue, SortedMap<String, String> labels) {
-        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, labels));
+    static void register(Router router, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
+        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, leader, labels));
     }
 
+    /**
+     * The first step of an attempt succeeds only once the leader has registered the merge or, if the log has the merge
+     * already, once every ranking counts it.
+     */
     private static CompletionStage<Response> handleStep(
-            Request request, IngestQueue queue, SortedMap<String, String> labels) {
-        return queue.submitMergeStep(parseStep(request)).thenApply(result -> {
+            Request request, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
+        MergeStep step = parseStep(request);
+        MergeSource source = step.sequence() == 0 ? parseSource(step) : null;
+        return queue.submitMergeStep(step).thenCompose(result -> {
             if (result instanceof AppendResult.Refused refused) {
                 int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
-                return Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+                return CompletableFuture.completedFuture(
+                        Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message()));
             }
-            return Response.ofJson(
-                    200, Json.toBytes(new StepResult(((AppendResult.Saved) result).duplicate(), labels)));
+            var saved = new StepResult(((AppendResult.Saved) result).duplicate(), labels);
+            return source == null
+                    ? CompletableFuture.completedFuture(Response.ofJson(200, Json.toBytes(saved)))
+                    : leader.askLeader(source, saved.wasMerged()).thenApply(reply -> createResponse(reply, saved));
         });
+    }
+
+    private static Response createResponse(MergeReply reply, StepResult saved) {
+        return switch (reply.outcome()) {
+            case COMPLETED -> Response.ofJson(200, Json.toBytes(saved));
+            case REFUSED -> Response.ofError(409, "merge_conflict", reply.cause());
+            case PENDING, UNREGISTERED -> Response.ofError(503, "not_ready", reply.cause());
+        };
+    }
+
+    private static MergeSource parseSource(MergeStep step) {
+        try {
+            return step.decodeSource();
+        } catch (MalformedDataException e) {
+            throw new HttpException(400, "invalid_body", "the first step must describe its source: " + e.getMessage());
+        }
     }
 
     private static MergeStep parseStep(Request request) {

@@ -31,6 +31,7 @@ final class SiteProtocolDriver implements LinkListener {
     private final RelayConnector relay;
     private final List<PersistentLink> directLinks;
     private final Map<Long, Link> links = new LinkedHashMap<>();
+    private @Nullable MergeRequests mergeRequests;
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
     /**
@@ -62,9 +63,17 @@ final class SiteProtocolDriver implements LinkListener {
         this.directLinks = directLinks;
     }
 
+    void serveMergeRequests(MergeRequests requests) {
+        mergeRequests = requests;
+        protocol.setMergeReplyListener(requests::handleReply);
+    }
+
     void handlePendingEvents() {
         readers.deliverReads(result -> handleOutput(protocol.handleTaskCompleted(result, SiteWriter.getNowMs())));
         inbox.deliverEvents(this);
+        if (mergeRequests != null) {
+            mergeRequests.deliverRequests(request -> handleOutput(protocol.sendMergeRequest(request)));
+        }
         if (SiteWriter.getNowMs() >= protocol.getNextDeadlineMs()) {
             handleOutput(protocol.handleTimer(SiteWriter.getNowMs()));
         }

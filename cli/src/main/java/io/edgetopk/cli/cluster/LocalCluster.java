@@ -3,6 +3,7 @@ package io.edgetopk.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.site.storage.RetiredDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Starts all nodes, and returns once every coordinator serves an answer that lists every site.
+     * Starts all nodes but the merged sites, and returns once every coordinator serves an answer that lists every site.
      *
      * @throws IOException if the directory is locked, a port is in use, or a node fails to start; nothing keeps running
      */
@@ -56,7 +57,9 @@ public final class LocalCluster implements AutoCloseable {
         try {
             cluster.startNodes(
                     directory.getCoordinators().stream().map(customizer).toList(),
-                    directory.getSites().stream().map(customizer).toList(),
+                    omitMergedSites(directory.getSites()).stream()
+                            .map(customizer)
+                            .toList(),
                     directory.getMirrors().stream().map(customizer).toList());
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
@@ -103,6 +106,17 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IllegalStateException e) {
             LOG.debug("The JVM is already exiting", e);
         }
+    }
+
+    /** A merged site exits at its start. */
+    private static List<NodeSpec> omitMergedSites(List<NodeSpec> sites) throws IOException {
+        List<NodeSpec> remaining = new ArrayList<>();
+        for (NodeSpec site : sites) {
+            if (!RetiredDirectory.isMerged(site.dataDirectory())) {
+                remaining.add(site);
+            }
+        }
+        return remaining;
     }
 
     private void startNodes(List<NodeSpec> coordinatorSpecs, List<NodeSpec> siteSpecs, List<NodeSpec> mirrorSpecs)

@@ -4,15 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
+import io.edgetopk.cli.cluster.LocalCluster;
 import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.IngestAck;
+import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -93,6 +107,91 @@ class MergeIT {
 
             checkMergedSiteCannotReturnFromItsMirror();
         }
+    }
+
+    @Test
+    void waitingPeriodGetsTheMergedEventsUpToTheFirstLateOne() throws Exception {
+        ClusterSettings settings = ClusterSettings.builder(directory.resolve("cluster"))
+                .siteCount(3)
+                .coordinatorCount(1)
+                .basePort(0)
+                .build();
+        try (var started = new FaultCluster(settings, false, UnaryOperator.identity())) {
+            cluster = started;
+            cluster.waitForLeader();
+            waitForAnswer(answer -> answer.sites().size() == 3 && answer.status() == TopK.Status.LIVE);
+            cluster.killNodes(List.of("s3")); // The period waits for this site.
+            Instant end = Instant.now().plusSeconds(30).truncatedTo(ChronoUnit.SECONDS);
+            Instant eventTime = end.minusSeconds(1);
+            String zone = ZoneOffset.ofTotalSeconds(3600 - (int) (end.getEpochSecond() % 3600))
+                    .getId();
+            new AdminClient(cluster.getUrls(List.of("c1")), ClientOptions.createDefault())
+                    .put(
+                            "/v1/admin/rankings/hourly",
+                            Map.of("window", "hour", "grace", "0s", "time_zone", zone),
+                            Map.class);
+            long onTimeCount = sendTimedEvents("s2", eventTime, 20).isBefore(end) ? 20 : 0;
+            await().atMost(ProgramRun.TIMEOUT).until(() -> Instant.now().isAfter(end.plusSeconds(1)));
+            sendTimedEvents("s2", eventTime, 50);
+            cluster.killNodes(List.of("s2"));
+            interruptInstallation(cluster.getSpec("s2").dataDirectory());
+
+            ProgramRun.runEdgetopk(
+                    directory,
+                    "merge",
+                    "--url",
+                    cluster.getSpec("s1").url(),
+                    cluster.getSpec("s2").dataDirectory());
+            cluster.runAdminCommand("c1", "sites", "retire", "s2");
+            cluster.restartNodes(List.of("s3"));
+
+            String path = "/v1/rankings/hourly/history?period=" + eventTime;
+            TopK closed = await().atMost(ProgramRun.TIMEOUT)
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .until(() -> cluster.fetchResource("c1", path, PeriodAnswer.class), PeriodAnswer::isFinal)
+                    .answer();
+            assertThat(closed.excludedSites()).isEmpty();
+            assertThat(closed.total()).isEqualTo(onTimeCount);
+            assertThat(closed.sites().get(1).mergedInto()).isEqualTo("s1");
+            assertThat(closed.sites().get(1).watermark()).isEqualTo(onTimeCount);
+            try (ProgramRun second = ProgramRun.startEdgetopk(
+                    directory,
+                    "merge",
+                    "--url",
+                    cluster.getSpec("s3").url(),
+                    cluster.getSpec("s2").dataDirectory())) {
+                assertThat(second.waitForError()).contains("is merged into site s1");
+            }
+        }
+        try (LocalCluster reopened = LocalCluster.start(settings)) {
+            assertThat(reopened.getManifest().sites())
+                    .extracting(ClusterManifest.Node::id)
+                    .containsExactly("s1", "s3");
+        }
+    }
+
+    /** Leaves the files as a crash does in the last phase of installing a mirror's copy. */
+    private static void interruptInstallation(Path dataDirectory) throws IOException {
+        try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(dataDirectory, "snapshot-*")) {
+            for (Path snapshot : snapshots) {
+                Files.move(snapshot, snapshot.resolveSibling("staged-" + snapshot.getFileName()));
+            }
+        }
+        Files.createFile(dataDirectory.resolve("install-rename"));
+    }
+
+    /** Returns when the site saved the events. */
+    private Instant sendTimedEvents(String siteId, Instant time, int count) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        cluster.getSpec(siteId).url().resolve("/v1/events?time_field=time"))
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"key\":\"a\",\"time\":\"%s\"}\n".formatted(time).repeat(count)))
+                .build();
+        String body = HttpClient.newHttpClient()
+                .send(request, HttpResponse.BodyHandlers.ofString())
+                .body();
+        return Instant.ofEpochMilli(Json.MAPPER.readValue(body, IngestAck.class).timeMs());
     }
 
     private void checkMergedSiteCannotReturnFromItsMirror() throws IOException {

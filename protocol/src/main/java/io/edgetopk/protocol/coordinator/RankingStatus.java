@@ -4,8 +4,10 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RegisteredMerge;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,18 +28,27 @@ public record RankingStatus(
         @Nullable Answer currentAnswer,
         EventCounts eventCounts,
         boolean adopted) {
-    static RankingStatus capture(RankingState ranking, RankingDefinition definition, long createdAtMs) {
+    static RankingStatus capture(
+            RankingState ranking, RankingDefinition definition, RankingCatalog.Entry entry, RankingCatalog catalog) {
         EventCounts eventCounts = EventCounts.ZERO;
         boolean adopted = true;
         for (RankedSite site : ranking.sites.values()) {
             EventCounts reported = site.site.getStatus().eventCounts().get(ranking.id);
+            RegisteredMerge merge = ranking.getAllScope().mergedSites().merges().containsKey(site.getId())
+                    ? catalog.merges().get(site.site.getLogId())
+                    : null;
+            LogSummary.Ranking merged =
+                    merge == null ? null : merge.log().rankings().get(entry.getCountsId());
+            if (merged != null && !merged.equals(LogSummary.Ranking.UNKNOWN)) {
+                reported = merged.eventCounts();
+            }
             eventCounts = eventCounts.add(reported == null ? deriveEventCounts(site) : reported);
             adopted &= !site.isReachable() || site.getSequence() > 0;
         }
         return new RankingStatus(
                 ranking.id,
                 definition,
-                createdAtMs,
+                entry.createdAtMs(),
                 ranking.publication.getAnswer(),
                 ranking.reachablePublication.getAnswer(),
                 ranking.prefixPublication.getAnswer(),

@@ -7,9 +7,13 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The rankings of a cluster. The replicated state holds it, and each site saves a copy, from which a cluster that has
@@ -22,8 +26,10 @@ import java.util.Optional;
  * @param allEntries the rankings in order of creation, and the internal entries
  * @param builtInFollowsOptions true while the leader's options set {@code k} and {@code exactCounts} of the built-in
  *     ranking, which they do until an operator changes it through the API
+ * @param merges by log id, from format version 4 on. Each has a revision of its own, and does not affect {@code version}.
  */
-public record RankingCatalog(int version, List<Entry> allEntries, boolean builtInFollowsOptions) {
+public record RankingCatalog(
+        int version, List<Entry> allEntries, boolean builtInFollowsOptions, SortedMap<Long, RegisteredMerge> merges) {
     /** The id of the ranking that a new cluster has, and the only one that a site of release 0.1 can report. */
     public static final int BUILT_IN_ID = 0;
 
@@ -69,6 +75,31 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
         allEntries = List.copyOf(allEntries);
     }
 
+    public RankingCatalog(int version, List<Entry> allEntries, boolean builtInFollowsOptions) {
+        this(version, allEntries, builtInFollowsOptions, Collections.emptySortedMap());
+    }
+
+    /** Returns the catalog in which {@code added} replace any merges of the same logs. */
+    public RankingCatalog withMerges(Collection<RegisteredMerge> added) {
+        if (added.isEmpty()) {
+            return this;
+        }
+        SortedMap<Long, RegisteredMerge> updated = new TreeMap<>(merges);
+        added.forEach(merge -> updated.put(merge.log().logId(), merge));
+        return new RankingCatalog(
+                version, allEntries, builtInFollowsOptions, Collections.unmodifiableSortedMap(updated));
+    }
+
+    /** Returns the merges that {@code other} lacks, or has in an earlier revision. */
+    public List<RegisteredMerge> findMergesNewerThan(RankingCatalog other) {
+        return merges.values().stream()
+                .filter(merge -> {
+                    RegisteredMerge known = other.merges.get(merge.log().logId());
+                    return known == null || known.revision() < merge.revision();
+                })
+                .toList();
+    }
+
     /** Returns the entries that have certificates. */
     public List<Entry> entries() {
         return allEntries.stream()
@@ -102,7 +133,7 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
                 || (version == other.version && getMinFormatVersion() > other.getMinFormatVersion());
     }
 
-    /** Returns the oldest format version that keeps all of this catalog. */
+    /** Returns the oldest format version that keeps all entries of this catalog. */
     public int getMinFormatVersion() {
         return allEntries.stream()
                 .mapToInt(entry ->
@@ -174,7 +205,7 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
         List<Entry> remaining = allEntries.stream()
                 .filter(entry -> !entry.name().equals(name) && !entry.name().equals(name + CLOSING_SUFFIX))
                 .toList();
-        return new RankingCatalog(newVersion, remaining, builtInFollowsOptions);
+        return new RankingCatalog(newVersion, remaining, builtInFollowsOptions, merges);
     }
 
     /** Format version 2 has no creation times. */
@@ -190,6 +221,9 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
                 }
             });
             writer.writeBoolean(builtInFollowsOptions);
+        }
+        if (formatVersion > 3) {
+            writer.writeList(merges.values(), merge -> merge.write(writer));
         }
     }
 
@@ -208,14 +242,15 @@ public record RankingCatalog(int version, List<Entry> allEntries, boolean builtI
                 || entries.stream().map(Entry::name).distinct().count() < entries.size()) {
             throw new MalformedDataException("the catalog repeats the id or the name of a ranking");
         }
-        return new RankingCatalog(version, entries, reader.readBoolean());
+        return new RankingCatalog(version, entries, reader.readBoolean())
+                .withMerges(formatVersion > 3 ? reader.readList(() -> RegisteredMerge.read(reader)) : List.of());
     }
 
     private RankingCatalog withEntry(int newVersion, Entry entry) {
         List<Entry> updated = new ArrayList<>(allEntries);
         findEntry(entry.name())
                 .ifPresentOrElse(old -> updated.set(updated.indexOf(old), entry), () -> updated.add(entry));
-        return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID);
+        return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID, merges);
     }
 
     private static Entry replaceWindow(Entry entry, Window window) {

@@ -43,7 +43,7 @@ public record Registration(
     /** Uses the oldest format version that keeps all fields. */
     public byte[] toBytes() {
         BitWriter writer = new BitWriter();
-        int version = labels.isEmpty() ? catalog.getMinFormatVersion() : 3;
+        int version = !catalog.merges().isEmpty() ? 4 : labels.isEmpty() ? catalog.getMinFormatVersion() : 3;
         if (version > 2) {
             writer.writeLong(VERSION_MARKER);
             writer.writeUnsigned(version);

@@ -40,8 +40,11 @@ import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RegisteredMerge;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
@@ -59,6 +62,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bytes of every message and command. Those of versions 2 and 3 were written by releases 0.2.0 and 0.3.0. */
 class GoldenFormatTest {
+    private static final LogSummary MERGED_LOG = new LogSummary(
+            88,
+            50,
+            new TreeMap<>(Map.of(
+                    5, new LogSummary.Ranking(new EventCounts(40, 2, 1), new TreeMap<>(Map.of(3_600_000L, 20L))))));
     private static final StreamId STREAM = new StreamId(0x1122334455667788L, 3);
     private static final byte[] PAYLOAD = {1, 2, 3};
     private static final byte[] NO_NAMES = {};
@@ -116,6 +124,9 @@ class GoldenFormatTest {
     }
 
     private static RankingCatalog createCatalog(int version) {
+        if (version > 3) {
+            return createCatalog(3).withMerges(List.of(new RegisteredMerge(1, "s3", 2, LABELS, "s1", MERGED_LOG)));
+        }
         return version > 2
                 ? CATALOG.withRanking(
                         2, "eu", RankingDefinition.fromFields(Map.of("sites", LABELS)), 1_800_000_000_000L)
@@ -207,6 +218,11 @@ class GoldenFormatTest {
                         new Report(false, 0, List.of(new RankingReport(200, 0, 0)), null, PAYLOAD, List.of(PAYLOAD))),
                 new Message.Bulk(9, 0, new PlanUpdate(List.of(new RankingPlan(1, 2, PAYLOAD)), PAYLOAD)),
                 new Message.BulkReceived(2)));
+        if (version > 3) {
+            messages.add(new Message.MergeRequest(
+                    3, new MergeSource(MERGED_LOG, new TreeMap<>(Map.of(9L, 50L)), "s1"), true));
+            messages.add(new Message.MergeReply(3, Message.MergeReply.Outcome.PENDING, "cause"));
+        }
         return messages;
     }
 }

@@ -1,5 +1,7 @@
 package io.edgetopk.simulator.cluster;
 
+import io.edgetopk.protocol.message.Message.MergeReply;
+import io.edgetopk.protocol.message.Message.MergeRequest;
 import io.edgetopk.protocol.site.JournalStore;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A site machine, which runs the production {@link SiteProtocol} over any {@link SiteLog}. */
@@ -36,6 +39,13 @@ public final class SiteNode extends Node {
         protocol.restoreCertificates(journalStore);
         driver = new SiteDriver(cluster, this, protocol, log);
         driver.start();
+    }
+
+    /** Sends {@code request} from the latest process. {@code listener} replaces that of any earlier request. */
+    public void sendMergeRequest(MergeRequest request, Consumer<MergeReply> listener) {
+        SiteDriver latest = Objects.requireNonNull(driver);
+        latest.protocol.setMergeReplyListener(listener);
+        latest.callProtocol(nowMs -> latest.protocol.sendMergeRequest(request));
     }
 
     public int getLinkBytesPerSecond() {

@@ -1,10 +1,14 @@
 package io.edgetopk.simulator.faults;
 
+import io.edgetopk.protocol.message.Message.MergeReply;
+import io.edgetopk.protocol.message.Message.MergeRequest;
+import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.RetiredDirectory;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,7 +17,9 @@ import java.util.random.RandomGenerator;
  */
 final class MergeAttempt {
     private final ArrayDeque<MergeStep> steps = new ArrayDeque<>();
+    private final MergeRequest request;
     private boolean hasConflict;
+    private boolean isRegistered;
 
     MergeAttempt(MemoryDisk retiredDisk, String receiverId, RandomGenerator random) {
         StorageServer.toRunnable(() -> {
@@ -22,6 +28,20 @@ final class MergeAttempt {
                     }
                 })
                 .run();
+        request = new MergeRequest(
+                getNextStep().attemptId() >>> 2, getNextStep().decodeSource(), /* isCommitted= */ false);
+    }
+
+    /** Returns the request that the leader must answer before the next step, if there is one. */
+    Optional<MergeRequest> findPendingRequest() {
+        return isRegistered || getNextStep().sequence() == 0 ? Optional.empty() : Optional.of(request);
+    }
+
+    void handleReply(MergeReply reply) {
+        if (reply.requestId() == request.id() && reply.outcome() == MergeReply.Outcome.REFUSED) {
+            throw new PromiseViolation("the leader refuses a valid merge: " + reply.cause());
+        }
+        isRegistered |= reply.requestId() == request.id() && reply.isFinal();
     }
 
     /** Returns whether the receiver refused because of its state, such as a window that starts too early. */

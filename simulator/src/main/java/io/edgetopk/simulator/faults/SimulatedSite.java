@@ -145,8 +145,9 @@ abstract class SimulatedSite extends StorageServer {
             for (int i = acceptsEvents && producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
                 addBatch();
             }
-            if (acceptsEvents && (hasPendingBatches() || isMerging())) {
-                if (isMerging() && (!hasPendingBatches() || random.nextBoolean())) {
+            boolean hasMergeStep = isMerging() && !sendMergeRequest();
+            if (acceptsEvents && (hasPendingBatches() || hasMergeStep)) {
+                if (hasMergeStep && (!hasPendingBatches() || random.nextBoolean())) {
                     appendMergeStep(process, store, committer);
                 } else {
                     appendPendingBatches(process, store, committer);
@@ -170,6 +171,13 @@ abstract class SimulatedSite extends StorageServer {
 
     private boolean isMerging() {
         return mergeAttempt != null && !mergeAttempt.isFinished();
+    }
+
+    /** Returns false if the next step needs no reply from the leader. */
+    private boolean sendMergeRequest() {
+        MergeAttempt attempt = Objects.requireNonNull(mergeAttempt);
+        attempt.findPendingRequest().ifPresent(request -> node.sendMergeRequest(request, attempt::handleReply));
+        return attempt.findPendingRequest().isPresent();
     }
 
     private void appendMergeStep(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {

@@ -49,6 +49,13 @@ public final class ReplicaDirectory implements Closeable {
         staging = new StagingArea(disk);
     }
 
+    /** Completes the installation of a mirror's copy that a crash has interrupted, so that {@code disk} has one log. */
+    public static void completeInstallation(Disk disk) throws IOException {
+        try (var area = new StagingArea(disk)) {
+            area.recover();
+        }
+    }
+
     /** Returns a replica that has recovered its log. */
     public static ReplicaDirectory open(String siteId, Disk disk, StoreSettings settings, Executor backgroundExecutor)
             throws IOException {

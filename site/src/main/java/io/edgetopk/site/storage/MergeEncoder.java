@@ -44,14 +44,19 @@ final class MergeEncoder {
         if (step.sequence() < nextSequence) {
             return createResult(false);
         }
-        Optional<String> conflict = step.sequence() > nextSequence
+        Optional<String> conflict = step.sequence() > Math.max(1, nextSequence)
                 ? Optional.of("another merge into this site has started: run one at a time")
                 : findLogConflict(step).or(() -> findRankingConflict(step)).or(() -> findCountConflict(step));
         if (conflict.isPresent()) {
             return new AppendResult.Refused(AppendResult.Reason.MERGE_CONFLICT, conflict.get());
         }
-        LogRecords.writeMergeStep(output, step.attemptId(), step.sequence());
-        long attemptNumber = merges.getAttemptNumber(step.sequence());
+        if (step.sequence() == 0 && step.counts() == null) {
+            return createResult(false); // An attempt takes a number only with its second step, once it is registered.
+        }
+        for (long sequence = nextSequence; sequence <= step.sequence(); sequence++) {
+            LogRecords.writeMergeStep(output, step.attemptId(), sequence);
+        }
+        long attemptNumber = getAttemptNumber(step);
         MergeStep.Chunk chunk = step.counts();
         if (chunk != null) {
             findTarget(step, chunk.rankingId()).ifPresent(ranking -> writeChunk(ranking, chunk, attemptNumber));
@@ -77,7 +82,7 @@ final class MergeEncoder {
             return Optional.of("the directory belongs to another cluster than this site");
         } else if (registration.versionEra() == 0) {
             return Optional.of("the coordinators must be upgraded first: format version 1 cannot state a merge");
-        } else if (state.getMerges().getAttemptNumber(step.sequence()) > RankingCounts.MAX_MERGE_ATTEMPT) {
+        } else if (getAttemptNumber(step) > RankingCounts.MAX_MERGE_ATTEMPT) {
             return Optional.of(
                     "this site has had " + RankingCounts.MAX_MERGE_ATTEMPT + " merge attempts: use another site");
         } else if (state.getMerges().getMergedLogs().containsAll(step.logs())) {
@@ -117,14 +122,14 @@ final class MergeEncoder {
         MergeStep.Chunk chunk = step.counts();
         if (chunk != null
                 && findTarget(step, chunk.rankingId())
-                        .filter(ranking -> exceedsLimit(ranking, chunk.counts()))
+                        .filter(ranking -> exceedsLimit(step, ranking, chunk.counts()))
                         .isPresent()) {
             return Optional.of("the counts would take a ranking past the limit of its total");
         }
-        long attemptNumber = state.getMerges().getAttemptNumber(step.sequence());
+        long attemptNumber = getAttemptNumber(step);
         for (MergeStep.RankingTotal total : step.commit() == null ? List.<MergeStep.RankingTotal>of() : step.commit()) {
             RankingCounts ranking = findTarget(step, total.rankingId()).orElse(null);
-            if (ranking != null && (!hasStaged(ranking, total, attemptNumber) || exceedsLimit(ranking))) {
+            if (ranking != null && (!hasStaged(ranking, total, attemptNumber) || exceedsLimit(step, ranking))) {
                 return Optional.of("the counts of a ranking have not all arrived within the limit of its total:"
                         + " run the merge again");
             }
@@ -140,8 +145,15 @@ final class MergeEncoder {
         return ranking.getStagedTotals().equals(expected.tailMap(ranking.getWindowStartMs()));
     }
 
-    private static boolean exceedsLimit(RankingCounts ranking, long... addedCounts) {
-        long total = ranking.getStagedTotals().values().stream().reduce(ranking.getTotal(), Long::sum);
+    private long getAttemptNumber(MergeStep step) {
+        return state.getMerges().getAttemptNumber(state.getMerges().getNextSequence(step.attemptId()));
+    }
+
+    /** The step that starts an attempt discards what an earlier one has staged. */
+    private boolean exceedsLimit(MergeStep step, RankingCounts ranking, long... addedCounts) {
+        long total = state.getMerges().getNextSequence(step.attemptId()) == 0
+                ? ranking.getTotal()
+                : ranking.getStagedTotals().values().stream().reduce(ranking.getTotal(), Long::sum);
         for (int index = 0; index < addedCounts.length && total <= Coverage.MAX_PROGRESS; index++) {
             total += addedCounts[index];
         }

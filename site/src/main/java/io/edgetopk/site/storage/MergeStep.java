@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.site.storage.count.WindowDamage;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param logs the retired log, and then those that were merged into it
  * @param counts the counts to stage, if any
  * @param commit in the last step, what the attempt has sent for each ranking
+ * @param source in the first step, the encoded {@link MergeSource}, which the site passes to the leader
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record MergeStep(
         long attemptId,
         long sequence,
@@ -30,7 +35,8 @@ public record MergeStep(
         Map<Integer, Long> windowStartsMs,
         List<Log> logs,
         @Nullable Chunk counts,
-        @Nullable List<RankingTotal> commit) {
+        @Nullable List<RankingTotal> commit,
+        byte @Nullable [] source) {
 
     /** The most keys in one step. */
     public static final int MAX_KEY_COUNT = LogRecords.MAX_ID_COUNT;
@@ -77,6 +83,24 @@ public record MergeStep(
             throw new IllegalArgumentException(
                     "a step needs logs and a sequence, and a commit must be a later step of its own");
         }
+    }
+
+    /** Creates a step without a source. */
+    MergeStep(
+            long attemptId,
+            long sequence,
+            long clusterId,
+            int catalogVersion,
+            Map<Integer, Long> windowStartsMs,
+            List<Log> logs,
+            @Nullable Chunk counts,
+            @Nullable List<RankingTotal> commit) {
+        this(attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, commit, null);
+    }
+
+    /** Throws {@link MalformedDataException} if {@code source} is absent or invalid. */
+    public MergeSource decodeSource() {
+        return MergeSource.read(new BitReader(source == null ? new byte[0] : source));
     }
 
     /** Beyond this, the arithmetic of a calendar could overflow. */

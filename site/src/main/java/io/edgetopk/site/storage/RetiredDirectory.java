@@ -1,6 +1,9 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.ranking.LogSummary;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
@@ -12,6 +15,9 @@ import io.edgetopk.site.storage.table.PageMemory;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +84,16 @@ public final class RetiredDirectory implements Closeable {
                 .findAny();
     }
 
+    /** Like {@link #findReceiver}, without the lock of {@code directory}, which need not exist. */
+    public static boolean isMerged(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            return false;
+        }
+        try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
+            return markers.iterator().hasNext();
+        }
+    }
+
     public long getWatermark() {
         return logged.getWatermark();
     }
@@ -95,14 +111,9 @@ public final class RetiredDirectory implements Closeable {
      * Adds the counts of every ranking to the site {@code siteId}, and marks the directory as merged.
      *
      * @return false if that site had them already
-     * @throws IOException if they have gone to another site, or a step fails. The call can then be repeated.
+     * @throws IOException if a step fails, as the first does if another site may count them. The call can then be repeated.
      */
     public boolean mergeInto(String siteId, Receiver receiver, RandomGenerator random) throws IOException {
-        String markedSiteId = findReceiver(disk).orElse(siteId);
-        if (!markedSiteId.equals(siteId)) {
-            throw new IOException(
-                    disk + " has been merged into site " + markedSiteId + ", so its events would count twice");
-        }
         // An attempt leaves out the windows that are behind at the receiver, and the next one is refused for them.
         for (boolean isNew = false; ; isNew = true) {
             var attempt = new Attempt(receiver, random.nextLong());
@@ -134,6 +145,23 @@ public final class RetiredDirectory implements Closeable {
     private void writeMarker(String siteId) throws IOException {
         disk.createFile(MARKER_PREFIX + siteId).close();
         disk.syncDirectory();
+        for (String name : disk.listFiles()) {
+            if (name.startsWith(MARKER_PREFIX) && !name.equals(MARKER_PREFIX + siteId)) {
+                disk.deleteFile(name);
+            }
+        }
+    }
+
+    private byte[] encodeSource() throws IOException {
+        var log = new LogSummary(logged.getState().getLogId(), getWatermark(), new TreeMap<>());
+        listRankings().forEach(ranking -> log.rankings().put(ranking.getRankingId(), ranking.createSummary()));
+        var writer = new BitWriter();
+        new MergeSource(
+                        log,
+                        logged.getState().getHistory().getEndWatermarks(getWatermark(), MergeSource.MAX_INCARNATIONS),
+                        findReceiver(disk).orElse(""))
+                .write(writer);
+        return writer.toByteArray();
     }
 
     private final class Attempt {
@@ -157,6 +185,7 @@ public final class RetiredDirectory implements Closeable {
                 throws IOException {
             Map<Integer, Long> startsMs = listRankings().stream()
                     .collect(Collectors.toMap(RankingCounts::getRankingId, RankingCounts::getWindowStartMs));
+            byte[] source = nextSequence == 0 ? encodeSource() : null;
             return receiver.saveStep(new MergeStep(
                     attemptId,
                     nextSequence++,
@@ -165,7 +194,8 @@ public final class RetiredDirectory implements Closeable {
                     startsMs,
                     logs,
                     chunk,
-                    commit));
+                    commit,
+                    source));
         }
 
         MergeStep.RankingTotal sendRanking(RankingCounts ranking) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
@@ -13,7 +14,9 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.mirror.ReplicaDirectory;
+import io.edgetopk.site.storage.count.RankingCounts;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +106,8 @@ final class MergeTest {
         sites.get(0).commitKeys("a");
 
         assertThat(merge(sites.get(0), "s2", sites.get(1))).isTrue();
-        assertThatThrownBy(() -> merge(sites.get(0), "s3", sites.get(2))).hasMessageContaining("merged into site s2");
+        assertThat(createFirstStep(sites.get(0)).decodeSource().markedReceiverId())
+                .isEqualTo("s2");
         assertThatThrownBy(() -> ReplicaDirectory.open("s1", sites.get(0).disk, sites.get(0).settings, Runnable::run))
                 .hasMessageContaining("merged into site s2");
         assertThat(merge(sites.get(1), "s3", sites.get(2))).isTrue();
@@ -205,6 +209,42 @@ final class MergeTest {
         assertThat(merge(retired, "s2", site)).isTrue();
         assertThat(site.getCount("a")).isEqualTo(1);
         assertThat(site.store.sealCut(1, 0).getCount(Key.of("a"))).isEqualTo(1);
+    }
+
+    @Test
+    void attemptsThatEndAfterTheirFirstStepTakeNoNumber() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.commitKeys("a");
+        StoreFixture site = createSite(2);
+        for (int count = 0; count < RankingCounts.MAX_MERGE_ATTEMPT; count++) {
+            assertThat(site.commitMergeStep(createFirstStep(retired))).isInstanceOf(AppendResult.Saved.class);
+        }
+
+        assertThat(merge(retired, "s2", site)).isTrue();
+        assertThat(site.getCount("a")).isEqualTo(1);
+    }
+
+    @Test
+    void firstStepStatesWhereEachIncarnationEnded() throws IOException {
+        StoreFixture retired = createSite(1);
+        long firstId = retired.store.getIncarnationId();
+        retired.commitKeys("a", "b");
+        retired.restartAfterPowerLoss();
+        retired.commitKeys("c");
+
+        MergeSource source = createFirstStep(retired).decodeSource();
+
+        assertThat(source.endWatermarks()).isEqualTo(Map.of(firstId, 2L, retired.store.getIncarnationId(), 3L));
+        assertThat(source.log().rankings().get(0).eventCounts().counted()).isEqualTo(3);
+    }
+
+    /** Returns the first step of a new attempt, and leaves the directory unchanged. */
+    private static MergeStep createFirstStep(StoreFixture retired) throws IOException {
+        List<MergeStep> steps = new ArrayList<>();
+        try (RetiredDirectory directory = RetiredDirectory.open(retired.disk.copy())) {
+            directory.mergeInto("s3", steps::add, retired.random);
+        }
+        return steps.get(0);
     }
 
     private static StoreFixture createSite(long seed) throws IOException {

@@ -4,18 +4,23 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Coverage.MergedLog;
 import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.log.Command.Open;
+import io.edgetopk.protocol.coordinator.log.Command.RegisterMerge;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
 import io.edgetopk.protocol.message.Message.ForkCheck;
 import io.edgetopk.protocol.message.Message.Hello;
+import io.edgetopk.protocol.message.Message.MergeReply;
+import io.edgetopk.protocol.message.Message.MergeRequest;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +99,10 @@ final class Admission {
                         hello.logId(),
                         link.getWireVersion(),
                         hello.versionEra(),
-                        isCatalogNewer ? hello.catalog() : RankingCatalog.INITIAL,
+                        isCatalogNewer
+                                ? hello.catalog()
+                                : RankingCatalog.INITIAL.withMerges(
+                                        hello.catalog().findMergesNewerThan(state.rankings.getCatalog())),
                         hello.labels()),
                 dueMs);
         return true;
@@ -143,6 +151,15 @@ final class Admission {
         }
     }
 
+    /** Answers from the committed state, and proposes the merge by {@code dueMs} if it is valid and new. */
+    void answerMergeRequest(SiteLink link, MergeRequest request, long dueMs, Output output) {
+        MergeReply reply = state.merges.answerRequest(Objects.requireNonNull(state.sites.find(link.siteId())), request);
+        if (reply.outcome() == MergeReply.Outcome.UNREGISTERED && link.getWireVersion() > 3) {
+            batcher.add(new RegisterMerge(link.siteId(), request.source()), dueMs);
+        }
+        link.send(reply, output);
+    }
+
     /** Records that the process of {@code link} has the session, and is presumed alive until {@code aliveUntilMs}. */
     void renewHolder(SiteLink link, long aliveUntilMs) {
         holders.put(link.siteId(), new Holder(link.hello().incarnationId(), aliveUntilMs, HolderState.CONNECTED));
@@ -175,6 +192,10 @@ final class Admission {
         } else if (getMergedWatermarks().containsKey(link.hello().logId())) {
             // OTHER_PROCESS has the same effect on an older site: it stops its ingest, and sends a ForkCheck.
             reason = link.getWireVersion() < 4 ? Refusal.Reason.OTHER_PROCESS : Refusal.Reason.MERGED_LOG;
+        } else if (link.hello().clusterId() == state.getClusterId()
+                && state.sites.find(link.siteId()) == null
+                && !state.sites.getAwaitedIds().isEmpty()) {
+            reason = null; // It is not on a rebuild's roster, and a site that has yet to connect may have its merge.
         } else {
             return false;
         }
@@ -202,7 +223,10 @@ final class Admission {
             mergedWatermarks = state.rankings.getAll().stream()
                     .flatMap(ranking -> ranking.sites.values().stream())
                     .flatMap(site -> site.getCertificate().coverage().mergedLogs().stream())
-                    .collect(Collectors.toMap(MergedLog::logId, MergedLog::watermark, Math::max));
+                    .collect(Collectors.toMap(MergedLog::logId, MergedLog::watermark, Math::max, HashMap::new));
+            for (RegisteredMerge merge : state.rankings.getCatalog().merges().values()) {
+                mergedWatermarks.merge(merge.log().logId(), merge.log().watermark(), Math::max);
+            }
         }
         return mergedWatermarks;
     }

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -90,6 +91,9 @@ public sealed interface Command {
     record SetReachable(String siteId, boolean reachable) implements Update {}
 
     record MarkForked(String siteId, int generation) implements Update {}
+
+    /** From version 4 on: makes site {@code siteId} the one receiver of {@code source}. */
+    record RegisterMerge(String siteId, MergeSource source) implements Update {}
 
     record SetStatus(String siteId, SiteStatus status) implements Update {}
 }

@@ -13,6 +13,7 @@ import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.log.Command.Open;
 import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
+import io.edgetopk.protocol.coordinator.log.Command.RegisterMerge;
 import io.edgetopk.protocol.coordinator.log.Command.Reset;
 import io.edgetopk.protocol.coordinator.log.Command.Retire;
 import io.edgetopk.protocol.coordinator.log.Command.SetClosings;
@@ -22,6 +23,7 @@ import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.CalendarCodec;
 import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -49,7 +51,8 @@ public final class CommandCodec {
         MARK_LOG_LOST,
         SET_REACHABLE,
         MARK_FORKED,
-        SET_STATUS
+        SET_STATUS,
+        REGISTER_MERGE
     }
 
     private CommandCodec() {}
@@ -173,6 +176,9 @@ public final class CommandCodec {
         } else if (update instanceof SetReachable change) {
             writer.writeEnum(UpdateType.SET_REACHABLE);
             writer.writeBoolean(change.reachable());
+        } else if (update instanceof RegisterMerge merge) {
+            writer.writeEnum(UpdateType.REGISTER_MERGE);
+            merge.source().write(writer);
         } else if (update instanceof MarkForked forked) {
             writer.writeEnum(UpdateType.MARK_FORKED);
             writer.writeUnsigned(forked.generation());
@@ -198,6 +204,7 @@ public final class CommandCodec {
                         version > 2 ? Labels.readLabels(reader) : Labels.NONE);
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
+            case REGISTER_MERGE -> new RegisterMerge(siteId, MergeSource.read(reader));
             case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
             case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader, version));
         };

@@ -68,6 +68,7 @@ public final class ReplicatedState {
 
     public final RankingRegistry rankings = new RankingRegistry();
     public final SiteRegistry sites = new SiteRegistry(rankings);
+    public final MergeRegistry merges = new MergeRegistry(rankings, sites);
 
     public int getFeatureLevel() {
         return featureLevel;
@@ -107,6 +108,8 @@ public final class ReplicatedState {
         Set<String> outdatedSites = new LinkedHashSet<>();
         String error = null;
         boolean mayDefer = true;
+        merges.needsReconciliation |=
+                !rankings.catalog.merges().isEmpty() && !sites.getAwaitedIds().isEmpty();
         List<Integer> scheduledIds = List.of();
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
@@ -123,12 +126,16 @@ public final class ReplicatedState {
                     .filter(ranking -> featureLevel > 2 && rankings.find(ranking.id) == null)
                     .forEach(ranking -> rankings.deleted.add(ranking, monotonicMs));
             mayDefer = false;
+            merges.needsReconciliation = true;
             if (error == null) {
                 rankings.invalidateAll();
             }
         }
         if (featureLevel > 3) {
             clock.advance(stamp);
+            if (merges.needsReconciliation) {
+                merges.reconcile();
+            }
             mayDefer &= !expireUnreportedWindows();
             recordRetirements();
         }
@@ -229,6 +236,7 @@ public final class ReplicatedState {
         }
         if (level > featureLevel && level >= 3) {
             rankings.invalidateAll();
+            merges.needsReconciliation = true;
         }
         featureLevel = Math.max(featureLevel, level);
     }
@@ -263,6 +271,7 @@ public final class ReplicatedState {
                     reports.applyReports();
                 }
                 applySiteUpdate(update, site);
+                merges.needsReconciliation = true;
                 rankings.invalidateAll();
             }
         }
@@ -278,6 +287,8 @@ public final class ReplicatedState {
             site.forked = true;
         } else if (site != null && update instanceof SetReachable change) {
             site.reachable = change.reachable();
+        } else if (site != null && update instanceof Command.RegisterMerge merge) {
+            merges.register(site, merge.source());
         }
     }
 
@@ -288,7 +299,8 @@ public final class ReplicatedState {
                 || (featureLevel > 1 && sites.isLogOfOtherSite(open.siteId(), open.logId()))) {
             return;
         }
-        SiteRecord site = sites.open(open, monotonicMs);
+        merges.adoptMerges(open.catalog());
+        SiteRecord site = merges.isMerged(open.logId()) ? null : sites.open(open, monotonicMs);
         if (site == null || featureLevel == 1) {
             return;
         }
@@ -301,7 +313,8 @@ public final class ReplicatedState {
             sites.setStatus(site, site.status.withLabels(open.labels()), true);
         }
         if (open.catalog().isNewerThan(rankings.catalog)) {
-            rankings.setCatalog(open.catalog(), sites.getAll());
+            rankings.setCatalog(
+                    open.catalog().withMerges(rankings.catalog.merges().values()), sites.getAll());
         }
         sites.updateAwaited(site);
     }
@@ -324,10 +337,13 @@ public final class ReplicatedState {
             return sites.retire(site);
         } else if (featureLevel > 2) {
             String refusal = sites.findResetRefusal(site);
-            if (refusal != null) {
+            if (refusal != null && featureLevel > 3 && site.forked) {
+                site.forked = false; // This gives up only the events that the merge lacks.
+                return null;
+            } else if (refusal != null) {
                 return refusal;
             }
-            sites.resetMergedSites(site);
+            sites.resetMergedSites(site, featureLevel);
         }
         sites.reset(site, featureLevel, versionEra, stamp.epochMs());
         return null;

@@ -78,12 +78,14 @@ final class ReportApplier {
         this.outdatedSites = outdatedSites;
     }
 
-    /** Drops the report if all its rankings are gone, or the site has lost the labels of one, while it was queued. */
+    /** Drops the report if all its rankings are gone, or the site has been merged or has lost the labels of one, while it was queued. */
     void addReport(Certify certify, SiteRecord site) {
         List<RankingState> rankings = findRankings(certify);
         boolean isDeleted = rankings.isEmpty()
                 && certify.certificates().stream().noneMatch(next -> state.rankings.deleted.contains(next.rankingId()));
-        if (isDeleted || !rankings.stream().allMatch(ranking -> ranking.selectsSite(site))) {
+        if (isDeleted
+                || state.merges.isMerged(site.logId)
+                || !rankings.stream().allMatch(ranking -> ranking.selectsSite(site))) {
             return;
         }
         List<StreamKey> streams = certify.certificates().stream()
@@ -259,7 +261,8 @@ final class ReportApplier {
         List<Coverage.MergedLog> logs = ranking.getMergedLogs(receiver);
         // A merged site takes its receiver's window, which may go back only in a new generation.
         ranking.findSitesAhead(receiver, subtract(logs, previousLogs)).forEach(merged -> merged.generation++);
-        state.sites.handleMergesLost(ranking, subtract(previousLogs, logs));
+        state.sites.handleMergesLost(ranking, subtract(previousLogs, logs), state.featureLevel);
+        state.merges.needsReconciliation = true;
     }
 
     private static <T> List<T> subtract(List<T> elements, List<T> removed) {

@@ -169,25 +169,30 @@ public final class SiteRegistry {
     /** Returns why {@code site} cannot be reset, or null. No listed site would cover the events that its receiver counts. */
     @Nullable
     String findResetRefusal(SiteRecord site) {
-        MergedSites.Merge merge = rankings.getAll().stream()
+        List<SiteRecord> receivers = listReceivers(site);
+        return receivers.isEmpty()
+                ? null
+                : "site " + site.id + " is merged into site " + receivers.get(0).id
+                        + ", which counts its events: give a new site another id";
+    }
+
+    /** Returns the site through which each ranking counts the log of {@code site}, if it does. */
+    List<SiteRecord> listReceivers(SiteRecord site) {
+        return rankings.getAll().stream()
                 .flatMap(ranking -> Stream.ofNullable(
                         MergedSites.find(ranking.sites.values()).merges().get(site.id)))
-                .findFirst()
-                .orElse(null);
-        return merge == null
-                ? null
-                : "site " + site.id + " is merged into site " + merge.receiver().getId()
-                        + ", which counts its events: give a new site another id";
+                .map(merge -> merge.receiver().site)
+                .toList();
     }
 
     /**
      * Gives up the events of the sites whose {@code logs} a receiver has lost with a restored backup. Each starts a
      * generation, and is no longer retired, so that the answer is degraded until an operator acts.
      */
-    void handleMergesLost(RankingState ranking, List<Coverage.MergedLog> logs) {
+    void handleMergesLost(RankingState ranking, List<Coverage.MergedLog> logs, int featureLevel) {
         for (SiteRecord merged : ranking.discardMergedSites(logs)) {
             merged.generation++;
-            if (ranking.id == RankingCatalog.BUILT_IN_ID) {
+            if (featureLevel > 3 || ranking.id == RankingCatalog.BUILT_IN_ID) {
                 merged.state = SiteState.ACTIVE;
                 rankings.invalidateAll();
             }
@@ -195,11 +200,14 @@ public final class SiteRegistry {
     }
 
     /** Gives up the events that were merged into {@code receiver}. They count again if it returns with them. */
-    void resetMergedSites(SiteRecord receiver) {
+    void resetMergedSites(SiteRecord receiver, int featureLevel) {
         rankings.getAll().stream()
                 .flatMap(ranking -> ranking.discardMergedSites(ranking.getMergedLogs(receiver)).stream())
                 .distinct()
-                .forEach(merged -> merged.generation++);
+                .forEach(merged -> {
+                    merged.generation++;
+                    merged.state = featureLevel > 3 ? SiteState.ACTIVE : merged.state;
+                });
     }
 
     /** At feature level 1 this makes a retired site active, as the replicas of release 0.1 do. */
@@ -209,15 +217,20 @@ public final class SiteRegistry {
         int unknownGeneration =
                 versionEra > 0 ? VersionEra.getMinGeneration(versionEra) : (int) (epochMs / MS_PER_GENERATION);
         site.generation = Math.max(site.generation + 1, isUnknown ? unknownGeneration : 0);
-        setLogId(site, 0);
-        site.certifiedIncarnationId = 0;
-        site.certifiedWatermark = 0;
+        // A merged site keeps its log, because a receiver can still report that.
+        setLogId(site, rankings.catalog.merges().containsKey(site.logId) ? site.logId : 0);
         site.awaited = false;
         site.forked = false;
         site.status = SiteStatus.DEFAULT.withLabels(featureLevel > 2 ? site.status.labels() : null);
         if (site.state != SiteState.RETIRED || featureLevel == 1) {
             site.state = SiteState.ACTIVE;
         }
+        discardReports(site);
+    }
+
+    void discardReports(SiteRecord site) {
+        site.certifiedIncarnationId = 0;
+        site.certifiedWatermark = 0;
         rankings.getAll().forEach(ranking -> ranking.resetSite(site));
     }
 }

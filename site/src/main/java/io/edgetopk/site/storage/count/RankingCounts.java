@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -107,6 +108,10 @@ public final class RankingCounts {
 
     public List<Coverage.MergedLog> getMergedLogs() {
         return totals.getMergedLogs();
+    }
+
+    public LogSummary.Ranking createSummary() {
+        return totals.createSummary();
     }
 
     public WindowDamage getDamage() {

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
@@ -141,6 +142,10 @@ public final class RankingTotals {
 
     EventCounts getEventCounts() {
         return eventCounts;
+    }
+
+    LogSummary.Ranking createSummary() {
+        return new LogSummary.Ranking(eventCounts, new TreeMap<>(closedWatermarks));
     }
 
     long getProgress() {

@@ -7,6 +7,8 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What identifies a log's content: every start of the site, and the latest registration with a coordinator. */
@@ -46,6 +48,17 @@ public final class History {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns by id the watermark at which each of the last {@code maxCount} incarnations ended. */
+    public SortedMap<Long, Long> getEndWatermarks(long logWatermark, int maxCount) {
+        SortedMap<Long, Long> watermarks = new TreeMap<>();
+        long endWatermark = logWatermark;
+        for (int index = incarnations.size() - 1; index >= 0 && watermarks.size() < maxCount; index--) {
+            watermarks.put(incarnations.get(index).id(), endWatermark);
+            endWatermark = incarnations.get(index).watermark();
+        }
+        return watermarks;
     }
 
     public Optional<Registration> getRegistration() {

@@ -1,0 +1,37 @@
+package io.edgetopk.protocol.ranking;
+
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import java.util.SortedMap;
+
+/**
+ * A log that has ended, and the one site that may count it. It has what a rebuilt cluster cannot learn from the merged site.
+ *
+ * @param revision increases with each change of this record
+ */
+public record RegisteredMerge(
+        int revision,
+        String siteId,
+        int generation,
+        SortedMap<String, String> labels,
+        String receiverId,
+        LogSummary log) {
+    public void write(BitWriter writer) {
+        writer.writeUnsigned(revision);
+        writer.writeString(siteId);
+        writer.writeUnsigned(generation);
+        Labels.writeLabels(writer, labels);
+        writer.writeString(receiverId);
+        log.write(writer);
+    }
+
+    static RegisteredMerge read(BitReader reader) {
+        return new RegisteredMerge(
+                reader.readInt("revision"),
+                reader.readString(),
+                reader.readInt("generation"),
+                Labels.readLabels(reader),
+                reader.readString(),
+                LogSummary.read(reader));
+    }
+}
