@@ -24,6 +24,9 @@ ranking makes its site active and stale, and the site is retired again once the 
 receiver. Raising the catalog's version for a merge would let a rebuilt cluster overtake a newer catalog of a site that it still awaits, so
 each merge has its own revision.
 
+**A bug of the fix.** The promise check found that a rebuild retired a merged site anew, so the open period of a later ranking listed it in
+`excluded_sites`. The record has the time of the registration for that.
+
 **What remains.**
 
 - A rebuild's roster names a merged site, and that site runs again from a mirror and connects before every site that has saved the merge.
@@ -32,8 +35,8 @@ each merge has its own revision.
   merged sites from the roster, and such a site waits for the whole roster.
 - An operator retires and resets a receiver, merges the directory elsewhere, and then starts the first receiver's old directory. That is a `merge_conflict`.
 
-**Cost.** `merge` needs a leader, and waits for a commit and a report. The catalog grows by about 30 bytes a merge and 10 for each of its
+**Cost.** `merge` needs a leader, and waits for a commit and a report. The catalog grows by about 40 bytes a merge and 10 for each of its
 rankings, in every hello. A merged site's id is never free again. A site that a rebuild's roster omits gets its session only when the roster is complete.
 
-**Tests.** The scenarios `merge-registration`, `merge-survives-rebuild`, `merged-site-is-first-in-rebuild`, `merge-lost-without-default` and
+**Tests.** The scenarios `merge-registration`, `merge-survives-rebuild`, `merged-site-is-first-in-rebuild`, `merged-site-keeps-its-end-in-rebuild`, `merge-lost-without-default` and
 `merged-site-returns`; `MergeIT`; the simulator registers its merges.

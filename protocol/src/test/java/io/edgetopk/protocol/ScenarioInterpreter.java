@@ -71,6 +71,10 @@ final class ScenarioInterpreter {
                 rebuildCluster(words.size() > 1 ? words.subList(1, words.size()) : List.copyOf(processes.keySet()));
             case "initialize" -> initializeEmptyCluster(Long.parseLong(subject), parseOptions(arguments));
             case "merge" -> processes.get(arguments.get(0)).mergedSites.add(site);
+            case "retirements" ->
+                new TreeMap<>(cluster.coordinator.getRetirementTimesMs(subject))
+                        .forEach((id, timeMs) ->
+                                output.add(id + " at " + (timeMs - TestCluster.START_EPOCH_MS) / 1000 + " s"));
             case "lose-merges" -> site.mergedSites.clear();
             case "register-merge", "confirm-merge" -> {
                 Message.MergeReply reply = cluster.askForMerge(

@@ -8,9 +8,11 @@ import java.util.SortedMap;
  * A log that has ended, and the one site that may count it. It has what a rebuilt cluster cannot learn from the merged site.
  *
  * @param revision increases with each change of this record
+ * @param registeredAtMs the cluster's time of the first revision, after which the log has no event
  */
 public record RegisteredMerge(
         int revision,
+        long registeredAtMs,
         String siteId,
         int generation,
         SortedMap<String, String> labels,
@@ -18,6 +20,7 @@ public record RegisteredMerge(
         LogSummary log) {
     public void write(BitWriter writer) {
         writer.writeUnsigned(revision);
+        writer.writeLong(registeredAtMs);
         writer.writeString(siteId);
         writer.writeUnsigned(generation);
         Labels.writeLabels(writer, labels);
@@ -28,6 +31,7 @@ public record RegisteredMerge(
     static RegisteredMerge read(BitReader reader) {
         return new RegisteredMerge(
                 reader.readInt("revision"),
+                reader.readLong(),
                 reader.readString(),
                 reader.readInt("generation"),
                 Labels.readLabels(reader),

@@ -33,13 +33,15 @@ public final class MergeRegistry {
 
     private final RankingRegistry rankings;
     private final SiteRegistry sites;
+    private final ClusterClock clock;
 
     /** True within an entry that may have changed which sites are merged. */
     boolean needsReconciliation;
 
-    MergeRegistry(RankingRegistry rankings, SiteRegistry sites) {
+    MergeRegistry(RankingRegistry rankings, SiteRegistry sites, ClusterClock clock) {
         this.rankings = rankings;
         this.sites = sites;
+        this.clock = clock;
     }
 
     public boolean isMerged(long logId) {
@@ -78,6 +80,12 @@ public final class MergeRegistry {
         return refusal == null
                 ? new MergeReply(request.id(), Outcome.UNREGISTERED, "the coordinator has not committed the merge yet")
                 : new MergeReply(request.id(), Outcome.REFUSED, refusal);
+    }
+
+    /** Returns since when {@code site} has no events, if it is merged, or else {@code nowMs}. A rebuild retires it anew. */
+    long getEndTimeMs(SiteRecord site, long nowMs) {
+        RegisteredMerge merge = getMerges().get(site.logId);
+        return merge == null ? nowMs : Math.min(nowMs, merge.registeredAtMs());
     }
 
     /** Does nothing if an earlier update has made the request invalid. */
@@ -186,6 +194,7 @@ public final class MergeRegistry {
         site.wireVersion = Math.max(site.wireVersion, MIN_WIRE_VERSION);
         rankings.catalog = rankings.catalog.withMerges(List.of(new RegisteredMerge(
                 previous == null ? 0 : previous.revision() + 1,
+                previous == null ? clock.getLatestTimeMs(sites.getAll()) : previous.registeredAtMs(),
                 site.id,
                 site.generation,
                 new TreeMap<>(site.getLabels()),

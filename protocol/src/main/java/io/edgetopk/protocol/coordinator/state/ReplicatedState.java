@@ -68,7 +68,7 @@ public final class ReplicatedState {
 
     public final RankingRegistry rankings = new RankingRegistry();
     public final SiteRegistry sites = new SiteRegistry(rankings);
-    public final MergeRegistry merges = new MergeRegistry(rankings, sites);
+    public final MergeRegistry merges = new MergeRegistry(rankings, sites, clock);
 
     public int getFeatureLevel() {
         return featureLevel;
@@ -171,7 +171,7 @@ public final class ReplicatedState {
                     if (!site.isRetired()) {
                         site.retiredAtMs = RankedSite.NOT_RETIRED;
                     } else if (site.retiredAtMs == RankedSite.NOT_RETIRED) {
-                        site.retiredAtMs = clock.getLatestTimeMs(sites.getAll());
+                        site.retiredAtMs = merges.getEndTimeMs(site.site, clock.getLatestTimeMs(sites.getAll()));
                     }
                 }
             }
