@@ -32,8 +32,11 @@ class PeriodFaults(RankingFaults):
             faults[f"period closes, kill {target}"] = partial(self.close_period, self.restart_target, target)
         return faults
 
-    def close_period(self, inject_fault: Callable[[str], None] | None, target: str) -> None:
-        """Chooses a UTC offset in which the hour ends soon. The fault starts between just before that and the end of the grace."""
+    def close_period(self, inject_fault: Callable[[str], None] | None, target: str, is_fault_early: bool = False) -> None:
+        """Chooses a UTC offset in which the hour ends soon.
+
+        The fault starts at once if `is_fault_early`, and otherwise between just before that end and the end of the grace.
+        """
         end_seconds = int(time.time()) + PERIOD_SECONDS
         zone = "+00:{:02}:{:02}".format(*divmod(-end_seconds % 3600, 60))
         definition = {"window": "hour", "time_zone": zone, "grace": f"{GRACE_SECONDS}s", "k": 20}
@@ -46,7 +49,8 @@ class PeriodFaults(RankingFaults):
         self.clients.start_thread(self.poll_period, path, stop_event)
         poller = self.clients.threads[-1]
         try:
-            time.sleep(max(0.0, end_seconds + self.random.uniform(-1.0, GRACE_SECONDS + 1.0) - time.time()))
+            if not is_fault_early:
+                time.sleep(max(0.0, end_seconds + self.random.uniform(-1.0, GRACE_SECONDS + 1.0) - time.time()))
             if inject_fault:
                 inject_fault(target)
             self.cluster.wait_until_ready()

@@ -33,7 +33,10 @@ def check_final_content(history: History, logs: Logs, lifetime: RankingLifetime,
         max_watermark = max((get_watermark(batch) for batch in log.batches if batch.send_time < grace_end_time), default=0)
         events, _ = counter.get_events((site["id"], site["generation"]))
         events = [event for event in events if event[0] >= site["first"] and start_ms <= event[1] < end_ms]
-        omitted_count = sum(site["watermark"] < event[0] <= min_watermark for event in events)
+        # A site that was merged before the ranking's creation never adopted it, so it states no `first` of its own.
+        is_unadopted = site["id"] in history.retired_sites and site["watermark"] == 0
+        last_position = log.get_acknowledged_watermark(lifetime.creation.start_time) if is_unadopted else site["watermark"]
+        omitted_count = sum(last_position < event[0] <= min_watermark for event in events)
         late_count = sum(max_watermark < event[0] <= site["watermark"] for event in events)
         if omitted_count or late_count:
             yield Finding("safety", "period-grace", f"{site} omits {omitted_count} events, and counts {late_count} late ones")

@@ -168,7 +168,7 @@ def check_counts(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
         label = f"{read.reader} {describe_time(history, read.start_time)}: {answer!r:.600}"
         true_counts = []
         for site in answer["sites"]:
-            counters[site["id"]].set_selections({(site["id"], 1): (1, site["watermark"], 0)})
+            counters[site["id"]].set_selections({(site["id"], site.get("generation", 1)): (1, site["watermark"], 0)})
             true_counts.append(counters[site["id"]].counts[answer["key"].encode()])
             is_merged = site["id"] in history.merged_sites
             if not is_merged and not site["count_min"] <= true_counts[-1] <= site["count_max"]:
@@ -185,9 +185,23 @@ def check_counts(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
             yield Finding("safety", "key-count", f"the total is {sum(true_counts)}; {label}")
 
 
+def add_generations(history: History, read: Read) -> bool:
+    """Gives the sites of a count, which states no generation, that of their last reset. Returns False during a reset."""
+    for (site_id, generation), reset_time in sorted(history.reset_times.items()):
+        end_times = [interval.end_time for interval in history.intervals if interval.start_time <= reset_time <= interval.end_time]
+        if reset_time <= read.end_time and read.start_time <= min(end_times, default=reset_time):
+            return False
+        for site in (read.answer or {}).get("sites", []):
+            if site["id"] == site_id and reset_time < read.start_time:
+                site["generation"] = generation
+    return True
+
+
 def check_rankings(history: History, logs: Logs) -> Findings:
     series: dict[tuple[str, str], list[tuple[Read, Json]]] = defaultdict(list)
     for read in sorted(history.ranking_reads, key=lambda read: read.end_time):
+        if read.resource == "count" and not add_generations(history, read):
+            continue
         yield from check_read(history, logs, read)
         if read.answer and read.resource != "period":
             series[read.ranking, read.series].append((read, read.answer))

@@ -20,6 +20,7 @@ from identity_faults import IdentityFaults
 from label_faults import LabelFaults
 from link_faults import LinkFaults
 from membership_faults import MembershipFaults
+from merged_period_faults import MergedPeriodFaults
 from mirror_faults import MirrorFaults
 from partition_faults import PartitionFaults
 from period_faults import PeriodFaults
@@ -65,6 +66,7 @@ SCENARIOS = [
     Scenario("power", workloads.generate_light_churn, 2, 30, fault_type=PowerFaults),
     Scenario("mirrored-power", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=PowerFaults),
     Scenario("full-disks", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=FullDiskFaults),
+    Scenario("merged-periods", workloads.generate_light_churn, 4, 30, fault_type=MergedPeriodFaults),
 ]
 
 
