@@ -55,6 +55,7 @@ public final class SiteServer {
     private final LinkCounters wan = new LinkCounters();
     private final WakeupSignal wakeup = new WakeupSignal();
     private final IngestQueue queue = new IngestQueue(wakeup);
+    private final MergeRequests mergeRequests = new MergeRequests(wakeup);
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
     private volatile @Nullable SiteStatusReader monitor;
 
@@ -118,7 +119,7 @@ public final class SiteServer {
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, metrics).register(router);
         mirrorApi.register(router, metrics);
         senderMonitor.register(router, metrics);
-        MergeApi.register(router, queue, settings.protocol().labels());
+        MergeApi.register(router, queue, mergeRequests, settings.protocol().labels());
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();
@@ -187,6 +188,7 @@ public final class SiteServer {
         protocol.setLaggingSenderSource(senderMonitor::getLaggingCount);
         protocol.restoreCertificates(new JournalFiles(settings.dataDirectory()));
         SiteProtocolDriver driver = links.createDriver(protocol, store);
+        driver.serveMergeRequests(mergeRequests);
         var writer = new SiteWriter(store, committer, queue, driver, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);

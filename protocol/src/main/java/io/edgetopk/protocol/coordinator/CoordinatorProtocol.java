@@ -62,6 +62,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             ForkCheck.class,
             ForkFound.class,
             CountReply.class,
+            Message.MergeRequest.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
 
@@ -218,7 +219,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** {@code entry} is one of the catalog's {@link RankingCatalog#entries()}. */
     public RankingStatus getStatus(RankingCatalog.Entry entry) {
         return RankingStatus.capture(
-                state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry.createdAtMs());
+                state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry, getCatalog());
     }
 
     /** Returns the registered sites, in order of id. */

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collections;
 import java.util.List;
@@ -226,6 +227,27 @@ public sealed interface Message {
 
     /** Site to leader: its log lacks the events of a {@link ForkCheck}. */
     record ForkFound() implements Message {}
+
+    /**
+     * Site to leader, from version 4 on: asks to register this site as the receiver of {@code source} or, once the merge
+     * {@code isCommitted} in the site's log, whether every ranking counts it. The site repeats it until the reply is final.
+     */
+    record MergeRequest(long id, MergeSource source, boolean isCommitted) implements Message {}
+
+    /** Leader to site: the answer to a {@link MergeRequest}. {@code cause} is for the operator. */
+    record MergeReply(long requestId, Outcome outcome, String cause) implements Message {
+        /** Declaration order is part of the wire format. */
+        public enum Outcome {
+            COMPLETED,
+            REFUSED,
+            PENDING,
+            UNREGISTERED
+        }
+
+        public boolean isFinal() {
+            return outcome == Outcome.COMPLETED || outcome == Outcome.REFUSED;
+        }
+    }
 
     /**
      * Replica to site: this replica does not lead {@code term}.

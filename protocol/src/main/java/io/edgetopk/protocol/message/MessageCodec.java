@@ -28,6 +28,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Map;
 import java.util.SortedMap;
@@ -59,7 +60,9 @@ public final class MessageCodec {
         COUNT_REPLY,
         CATALOG_UPDATE,
         BULK,
-        BULK_RECEIVED
+        BULK_RECEIVED,
+        MERGE_REQUEST,
+        MERGE_REPLY
     }
 
     private MessageCodec() {}
@@ -113,6 +116,16 @@ public final class MessageCodec {
             writer.writeUnsigned(resumed.term());
             writer.writeUnsigned(resumed.sessionNumber());
             writer.writeBoolean(resumed.logLost());
+        } else if (message instanceof Message.MergeRequest request) {
+            writer.writeEnum(Type.MERGE_REQUEST);
+            writer.writeUnsigned(request.id());
+            request.source().write(writer);
+            writer.writeBoolean(request.isCommitted());
+        } else if (message instanceof Message.MergeReply reply) {
+            writer.writeEnum(Type.MERGE_REPLY);
+            writer.writeUnsigned(reply.requestId());
+            writer.writeEnum(reply.outcome());
+            writer.writeString(reply.cause());
         } else if (message instanceof CountQuery query) {
             writer.writeEnum(Type.COUNT_QUERY);
             writer.writeUnsigned(query.queryId());
@@ -166,6 +179,11 @@ public final class MessageCodec {
                         reader.readUnsigned(),
                         reader.readInt("mergedLogCount"),
                         checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS));
+            case MERGE_REQUEST ->
+                new Message.MergeRequest(reader.readUnsigned(), MergeSource.read(reader), reader.readBoolean());
+            case MERGE_REPLY ->
+                new Message.MergeReply(
+                        reader.readUnsigned(), reader.readEnum(Message.MergeReply.Outcome.class), reader.readString());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(RankingCatalog.read(reader, version), reader.readList(() -> readStreamStart(reader)));

@@ -61,6 +61,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private JournalStore journalStore = JournalStore.NONE;
     private IntSupplier laggingSenders = () -> 0;
+    private Consumer<Message.MergeReply> mergeReplyListener = reply -> {};
 
     /** Null unless the locator has a session. */
     private @Nullable Reporter reporter;
@@ -86,6 +87,20 @@ public final class SiteProtocol implements LinkProtocol {
     /** Sets what counts the senders that have stopped or are behind. It is called in every tick, and must not block. */
     public void setLaggingSenderSource(IntSupplier source) {
         laggingSenders = source;
+    }
+
+    /** Sets what receives the replies to {@link #sendMergeRequest}. */
+    public void setMergeReplyListener(Consumer<Message.MergeReply> listener) {
+        mergeReplyListener = listener;
+    }
+
+    /** A request is lost if the site has no session, or if that ends. */
+    public Output sendMergeRequest(Message.MergeRequest request) {
+        Output output = Output.create();
+        if (reporter != null) {
+            send(getLeaderLinkId().orElseThrow(), request, Delivery.STREAM, output);
+        }
+        return output;
     }
 
     /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
@@ -222,6 +237,8 @@ public final class SiteProtocol implements LinkProtocol {
             handleResume(linkId, resume, nowMs, output);
         } else if (message instanceof Refusal refusal) {
             handleRefusal(linkId, refusal, nowMs, output);
+        } else if (message instanceof Message.MergeReply reply) {
+            mergeReplyListener.accept(reply);
         } else if (message instanceof FollowerNotice notice) {
             locator.handleFollowerNotice(linkId, notice, nowMs);
         } else if (message instanceof Probe) {

@@ -165,6 +165,9 @@ public final class Leader {
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
             expectNextTick(session, nowMs, output);
+        } else if (message instanceof Message.MergeRequest request && session.isConfirmed()) {
+            admission.answerMergeRequest(link, request, getLateTimeMs(nowMs), output);
+            expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
         }
@@ -213,9 +216,15 @@ public final class Leader {
             restartSessions(restarted, nowMs, output);
         }
         if (!announcedCatalog.equals(state.rankings.getCatalog())) {
-            announcedCatalog = state.rankings.getCatalog();
             // A rebuilt cluster learns its catalog from a hello, which may also have changed that site's labels.
-            restartSessions(getSessionLinks(session -> command instanceof Batch), nowMs, output);
+            boolean isLearned =
+                    command instanceof Batch && state.rankings.getCatalog().isNewerThan(announcedCatalog);
+            announcedCatalog = state.rankings.getCatalog();
+            restartSessions(
+                    getSessionLinks(session -> isLearned
+                            || state.merges.isMerged(session.getLink().hello().logId())),
+                    nowMs,
+                    output);
             plans.updateCatalog(sessions.values(), nowMs, output);
         }
         batcher.takeCommitted().ifPresent(batch -> handleBatchCommitted(batch, nowMs, output));
