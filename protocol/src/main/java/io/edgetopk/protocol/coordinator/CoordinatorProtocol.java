@@ -64,6 +64,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             CountReply.class,
             Message.ConfirmationRequest.class,
             Message.Fragment.class,
+            Message.MergeRequest.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
 
@@ -222,7 +223,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** {@code entry} is one of the catalog's {@link RankingCatalog#entries()}. */
     public RankingStatus getStatus(RankingCatalog.Entry entry) {
         return RankingStatus.capture(
-                state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry.createdAtMs());
+                state.rankings.get(entry.id()), state.rankings.getDefinition(entry), entry, getCatalog());
     }
 
     /** Returns the registered sites, in order of id. */

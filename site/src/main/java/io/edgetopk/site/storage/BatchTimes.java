@@ -17,6 +17,9 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
 
     private static final long RESOLUTION_MS = 1000;
 
+    /** Two clocks that each agree with the leader's can differ by this much. */
+    private static final long TOLERANCE_MS = 4000;
+
     static BatchTimes readFrom(ByteReader input) {
         return new BatchTimes(input.readVarint(), input.readVarint(), input.readVarint());
     }
@@ -53,10 +56,12 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
         if (untilMs == 0) {
             return correction;
         }
+        // The true times precede the agreement. A later end would flag a whole period that starts just after it.
+        long agreedMs = correction.latestTimeMs() - TOLERANCE_MS;
         return new ClockCorrection(
                 correction.latestTimeMs(),
                 Math.min(Math.min(fromMs, checkedMs), correction.untilMs() == 0 ? fromMs : correction.fromMs()),
-                Math.max(Math.max(untilMs, correction.untilMs()), correction.latestTimeMs()));
+                Math.max(Math.max(untilMs, correction.untilMs()), agreedMs));
     }
 
     /** Returns what the unchecked times may have done to the windows of a log that no process will check again. */

@@ -14,6 +14,7 @@ import io.edgetopk.protocol.coordinator.log.Command.MarkForked;
 import io.edgetopk.protocol.coordinator.log.Command.MarkLogLost;
 import io.edgetopk.protocol.coordinator.log.Command.Open;
 import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
+import io.edgetopk.protocol.coordinator.log.Command.RegisterMerge;
 import io.edgetopk.protocol.coordinator.log.Command.Reset;
 import io.edgetopk.protocol.coordinator.log.Command.Retire;
 import io.edgetopk.protocol.coordinator.log.Command.SetClosings;
@@ -23,6 +24,7 @@ import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.CalendarCodec;
 import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -51,7 +53,8 @@ public final class CommandCodec {
         SET_REACHABLE,
         MARK_FORKED,
         SET_STATUS,
-        CONFIRM_PROCESS
+        CONFIRM_PROCESS,
+        REGISTER_MERGE
     }
 
     private CommandCodec() {}
@@ -180,6 +183,9 @@ public final class CommandCodec {
         } else if (update instanceof SetReachable change) {
             writer.writeEnum(UpdateType.SET_REACHABLE);
             writer.writeBoolean(change.reachable());
+        } else if (update instanceof RegisterMerge merge) {
+            writer.writeEnum(UpdateType.REGISTER_MERGE);
+            merge.source().write(writer);
         } else if (update instanceof MarkForked forked) {
             writer.writeEnum(UpdateType.MARK_FORKED);
             writer.writeUnsigned(forked.generation());
@@ -207,6 +213,7 @@ public final class CommandCodec {
             case CONFIRM_PROCESS ->
                 new ConfirmProcess(siteId, reader.readInt("generation"), reader.readLong(), reader.readUnsigned());
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
+            case REGISTER_MERGE -> new RegisterMerge(siteId, MergeSource.read(reader));
             case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
             case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader, version));
         };
