@@ -87,12 +87,12 @@ class RankingFaults(Faults):
         def has_adoption_gap(site: Json) -> bool:
             log_id = (site["id"], site["generation"])
             # A site logs the times of its batches to within 1 s.
-            min_time_ms = max(deadline_ms, parse_time_ms(site.get("window_start")) - 1000)
+            min_time_ms = max(deadline_ms, parse_time_ms(site["window_start"]) - 1000)
             replies = (batch.reply for batch in self.history.batches if (batch.site, batch.generation) == log_id)
             return any(reply and reply["watermark"] < site["first"] and reply["time_ms"] > min_time_ms for reply in replies)
 
         stale_sites = [site for site in answer["sites"] if site["stale"] and site["state"] != "retired"]
-        return bool(stale_sites) and all(site["reachable"] and has_adoption_gap(site) for site in stale_sites)
+        return bool(stale_sites) and all("window_start" in site and site["reachable"] and has_adoption_gap(site) for site in stale_sites)
 
     def start_fault(self, inject_fault: Callable[[], None] | None) -> threading.Thread:
         thread = threading.Timer(self.random.uniform(0.0, 0.02), inject_fault or (lambda: None))

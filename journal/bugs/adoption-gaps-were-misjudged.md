@@ -6,8 +6,11 @@
 - **Causes:** the site compared its batch times with the leader's wall clock. It allowed 15 s during a session, although the creation waits only for
   reachable sites. And a ranking over all time had no way to hold the flag.
 - **Fix:** a catalog update states when it was sent, on the leader's monotonic clock. One that arrives within 2 s and its transfer time has no gap, whatever the
-  wall clocks show. A later one is judged like a new session. A gap in a ranking over all time is permanent damage.
+  wall clocks show. A later one is judged like a new session.
 - **Rejected:** adding the measured clock offset to the tolerance. A delayed schedule looks like a slow leader, so that would hide real gaps.
-- **Cost:** a ranking over all time that was created while a running site was cut off, or during a leader failure, stays `degraded` until it is deleted and created again.
-- **Not fixed, by reading:** a late site still compares wall clocks, so a leader that is ahead hides a gap of that length. A merge does not carry the mark of a ranking over all time.
+- **Tried and undone:** marking the gap of a ranking over all time too. No window ever passes it, so a ranking that was created while any running site was cut off,
+  or during a leader failure, stayed `degraded` for good. That hides every later fault, and only deleting the counts ends it. The answer's `first` states
+  exactly which events it covers, and a site cannot count a ranking that it does not know. `history/partitioned-site-misses-all-time-ranking` stays expected to fail.
+- **Cost:** 8 bytes in each catalog update.
+- **Not fixed, by reading:** a late site still compares wall clocks, so a leader that is ahead hides a gap of that length.
 - **Tests:** `NewRankingTest`, `AdoptionGapsTest`.

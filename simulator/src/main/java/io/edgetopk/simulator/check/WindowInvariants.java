@@ -45,10 +45,10 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
     private boolean hasAdoptionGap(Answer.Site site, Answer.Site log) {
         long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
                 .getMaxBatchTimeMsBefore(log.first(), log.watermark());
-        return createdAtMs != RankingCatalog.UNKNOWN_TIME
+        return !window.isAllTime()
+                && createdAtMs != RankingCatalog.UNKNOWN_TIME
                 && timeMs > createdAtMs + FRESHNESS_BOUND_MS
-                && (window.isAllTime()
-                        || timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), window));
+                && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), window);
     }
 
     /**

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds the rankings that a log adopts too late: it has saved events that they should count, and cannot add them.
+ * Finds the windows that a log adopts too late: it has saved events that they should count, and cannot add them.
  *
  * @param batchTimes includes a group that waits for a mirror
  * @param toleranceMs a batch that is at most this much later than a ranking's creation time precedes the creation
@@ -74,10 +74,7 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
                 .isPresent();
         boolean isLate = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME
                 && batchTimes.hasBatchAfter(entry.createdAtMs() + toleranceMs);
-        if (!wasSelected || !isLate) {
-            return 0;
-        }
-        return entry.definition().window().isAllTime() ? WindowDamage.PERMANENT_MS : batchTimes.getMaxTimeMs();
+        return wasSelected && isLate && !entry.definition().window().isAllTime() ? batchTimes.getMaxTimeMs() : 0;
     }
 
     /** Returns the counts of the ranking whose closing entry is {@code entry}, if the log has them already. */

@@ -4,7 +4,6 @@ import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
 import static io.edgetopk.site.storage.StoreFixture.createDefinition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
@@ -108,20 +107,6 @@ final class AdoptionGapsTest {
         int id = catalog.findEntry("r").orElseThrow().id();
         assertThat(fixture.store.sealCut(id, CREATED_AT_MS + 3000).isMistimed()).isTrue();
         assertThat(fixture.store.sealCut(id, CREATED_AT_MS + 4000).isMistimed()).isFalse();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1500, false", "3000, true"})
-    void marksARankingOverAllTimePermanently(long delayMs, boolean isMarked) throws IOException {
-        catalog = createCatalog(RankingDefinition.fromFields(Map.of()));
-        fixture.commitAt(CREATED_AT_MS + delayMs, List.of("a"));
-
-        fixture.store.saveRegistrationAndSync(createRegistration());
-        fixture.commitAt(CREATED_AT_MS + HOUR_MS, List.of("a"));
-        fixture.restartAfterPowerLoss();
-
-        int id = catalog.findEntry("r").orElseThrow().id();
-        assertThat(fixture.store.sealCut(id, Coverage.NO_WINDOW).isMistimed()).isEqualTo(isMarked);
     }
 
     @Test

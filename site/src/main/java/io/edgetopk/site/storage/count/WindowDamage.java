@@ -13,9 +13,6 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 public record WindowDamage(long mistimedFromMs, long mistimedUntilMs, long overflowEndMs) {
     public static final WindowDamage NONE = new WindowDamage(0, 0, 0);
 
-    /** As {@code mistimedUntilMs}, it marks a ranking over all time that lacks events. */
-    public static final long PERMANENT_MS = Long.MAX_VALUE;
-
     public WindowDamage {
         if (mistimedFromMs < 0 || mistimedUntilMs < mistimedFromMs || overflowEndMs < 0) {
             throw new IllegalArgumentException("mistimedFromMs=" + mistimedFromMs + " must be in 0.." + mistimedUntilMs
@@ -34,7 +31,7 @@ public record WindowDamage(long mistimedFromMs, long mistimedUntilMs, long overf
     }
 
     boolean isMistimedAt(long windowStartMs) {
-        return mistimedUntilMs == PERMANENT_MS || (mistimedFromMs < windowStartMs && windowStartMs <= mistimedUntilMs);
+        return mistimedFromMs < windowStartMs && windowStartMs <= mistimedUntilMs;
     }
 
     boolean hasOverflowAt(long windowStartMs) {
