@@ -536,9 +536,10 @@ paths:
     put:
       operationId: putRanking
       tags: [coordinator]
-      summary: Create a ranking, or change its k or exact_counts
+      summary: Create a ranking, or change its k, exact_counts or grace
       description: >-
-        200 means that every reachable site counts it. Repeating the request is safe. Any other difference from an existing
+        200 means that every reachable site counts it. Repeating the request is safe. Those three keep their values if
+        they are omitted. A longer grace is 409 while a period has passed its grace and is not final. Any other difference from an existing
         ranking is 409. 504 with `not_adopted` means that it is defined, and a site has not adopted it within 15 s.
       security: [{adminToken: []}]
       parameters: [{$ref: "#/components/parameters/RankingName"}]
