@@ -12,13 +12,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
-import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A firewall forgets a site's TCP connection, and its datagrams still pass. */
 final class DroppedConnectionTest {
-    private static final IntFunction<List<KeyCount>> TRAFFIC = siteIndex -> List.of(new KeyCount(Key.of("steady"), 1));
+    private static final List<KeyCount> STEADY_EVENTS = List.of(new KeyCount(Key.of("steady"), 1));
 
     private final Random random = new Random(1);
 
@@ -29,7 +28,7 @@ final class DroppedConnectionTest {
 
         cluster.appendBatch(0, createNewKeys());
 
-        assertAllLive(cluster.runTraffic("default", 10 * SECOND_US, TRAFFIC));
+        assertAllLive(cluster.runTraffic("default", 10 * SECOND_US, siteIndex -> STEADY_EVENTS));
         assertThat(cluster.getSite(0).getHost().hasUsedBulkLane()).isFalse();
     }
 
@@ -38,21 +37,22 @@ final class DroppedConnectionTest {
     @ValueSource(ints = {60, 80, 95, 170, 290})
     void connectionIsReplacedWithoutStaleAnswer(int roundTripMs) throws IOException {
         ScriptedCluster cluster = startWithDroppedConnection(1, roundTripMs);
-        cluster.runTraffic("default", 30 * SECOND_US, TRAFFIC); // The tick grows to its final length.
+        cluster.runTraffic(
+                "default", 30 * SECOND_US, siteIndex -> STEADY_EVENTS); // The tick grows to its final length.
 
         cluster.getSite(0).getHost().changeAddress();
 
-        assertAllLive(cluster.runTraffic("default", 15 * SECOND_US, TRAFFIC));
+        assertAllLive(cluster.runTraffic("default", 15 * SECOND_US, siteIndex -> STEADY_EVENTS));
         assertThat(cluster.getSite(0).getHost().getSockets()).hasSize(1).noneMatch(Socket::isBroken);
     }
 
     private ScriptedCluster startWithDroppedConnection(long seed, int roundTripMs) throws IOException {
         var cluster = new ScriptedCluster(seed, 2, roundTripMs, 100);
-        cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC);
+        cluster.runTraffic("default", 5 * SECOND_US, siteIndex -> STEADY_EVENTS);
         cluster.appendBatch(0, createNewKeys());
-        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC));
+        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, siteIndex -> STEADY_EVENTS));
         cluster.getSite(0).getHost().getSockets().forEach(Socket::dropSilently);
-        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, TRAFFIC));
+        assertAllLive(cluster.runTraffic("default", 5 * SECOND_US, siteIndex -> STEADY_EVENTS));
         return cluster;
     }
 
