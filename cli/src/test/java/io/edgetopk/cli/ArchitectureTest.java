@@ -32,7 +32,8 @@ class ArchitectureTest {
             "client",
             "records",
             "transport",
-            "protocol");
+            "protocol",
+            "files");
 
     private static final Set<String> NONDETERMINISTIC_METHODS =
             Set.of("currentTimeMillis", "nanoTime", "now", "random", "getenv", "parallel", "parallelStream");

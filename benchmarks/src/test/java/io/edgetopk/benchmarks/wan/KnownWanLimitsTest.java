@@ -40,7 +40,6 @@ final class KnownWanLimitsTest {
     void knownBugLeaderFailureMakesAnswersLate() {
         Scenario scenario = createScenario("leader-killed", 25, 40, 15);
         scenario.rankings.removeIf(ranking -> !ranking.name().equals("default"));
-        scenario.roundTripsMs = List.of(300);
         boolean isLate = IntStream.rangeClosed(1, 20)
                 .anyMatch(seed -> measureMaxDelaySeconds(scenario, seed) > PROMISED_DELAY_SECONDS);
         assertThat(isLate).isTrue();

@@ -115,7 +115,8 @@ public final class ClockHistory {
     public void recordAgreement(String siteId, long latestTimeMs) {
         SiteClock clock = getClock(siteId);
         if (clock.hasUnjudgedTimes) {
-            clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, Math.max(clock.lastUnconfirmedMs, latestTimeMs));
+            long agreedMs = Math.min(latestTimeMs, getTrueEpochMs() + getMaxHiddenErrorMs(siteId));
+            clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, Math.max(clock.lastUnconfirmedMs, agreedMs));
             clock.hasUnjudgedTimes = false;
             clock.lastUnconfirmedMs = Long.MIN_VALUE;
         }

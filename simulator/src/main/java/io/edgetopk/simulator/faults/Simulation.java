@@ -352,7 +352,8 @@ public final class Simulation {
             throw new PromiseViolation("P5: the leader starts a session that no site confirms, for a catalog change");
         }
         for (Host host : resumedHosts) {
-            if (host.getSockets().containsAll(relaysByHost.getOrDefault(host, List.of()))) {
+            if (host.getSockets().containsAll(relaysByHost.getOrDefault(host, List.of()))
+                    || host.getSockets().stream().anyMatch(Socket::isRelayed)) {
                 throw new PromiseViolation("P5: site=" + host.getName()
                         + " restarts its session for a catalog change, and has left no relay");
             }
