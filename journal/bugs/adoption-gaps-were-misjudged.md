@@ -13,4 +13,7 @@
   exactly which events it covers, and a site cannot count a ranking that it does not know. `history/partitioned-site-misses-all-time-ranking` stays expected to fail.
 - **Cost:** 8 bytes in each catalog update.
 - **Not fixed, by reading:** a late site still compares wall clocks, so a leader that is ahead hides a gap of that length.
+- **Still open,** found by a model testing this fix: an update that counts as timely is taken as proof that the creation waited for the site. That is false for a site
+  that was unreachable, and a stalled `Resume` delays the clock that judges it. Events of up to 4.5 s after the creation were missing from a `live` final answer. The update
+  should state whether the site was reachable. The cases are `history/short-partition-hides-late-adoption` and `history/stalled-resume-hides-late-adoption`.
 - **Tests:** `NewRankingTest`, `AdoptionGapsTest`.

@@ -13,6 +13,9 @@ ranking at its total limit need not advance. Waiting for the proof without a tim
 **A failed first version** waited at most 10 s in all, and took a published answer with the same watermark for the proof. A model testing it blocked
 a ranking for good in both ways: with a backlog on a link of 32 kbit/s, and with a site that was restored from its mirror and so sent all its keys again.
 
+The simulator then found that a reply to the hello with the previous labels could arrive after the change. The site took its number of streams for
+a malformed frame, and closed the link. It now ignores that reply.
+
 **Still open.** If the labels return, the earlier events leave the ranking, because an answer states one range of positions for each site.
 The final answer of the period in which the site leaves excludes it.
 

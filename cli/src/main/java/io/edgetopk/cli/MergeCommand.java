@@ -52,7 +52,7 @@ final class MergeCommand implements Callable<Integer> {
         ClientOptions options =
                 connection.createBuilder().retryTimeout(RETRY_TIMEOUT).build();
         String siteId = new SiteClient(url, options).getStatus().site();
-        try (Disk disk = FileDisk.open(directory);
+        try (Disk disk = FileDisk.openExisting(directory);
                 RetiredDirectory retired = openRetired(disk)) {
             var receiver = new MergeSender(new AdminClient(List.of(url), options), siteId);
             boolean isNew = retired.mergeInto(siteId, receiver, new SecureRandom());

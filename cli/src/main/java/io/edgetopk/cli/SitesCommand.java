@@ -42,7 +42,7 @@ final class SitesCommand {
             TopK.Site site = rankedSites.get(registered.id());
             String labels = registered.labels().isEmpty() ? null : TerminalText.formatLabels(registered.labels());
             if (site == null
-                    || (site.state() == TopK.SiteState.RETIRED && Boolean.TRUE.equals(registered.reachable()))) {
+                    || (site.state() == TopK.SiteState.RETIRED && registered.state() == TopK.SiteState.ACTIVE)) {
                 // No ranking selects the site, so it reports no watermark.
                 sites.add(registered);
                 table.addRow(

@@ -46,6 +46,13 @@ final class LeaderSearchTest {
     }
 
     @Test
+    void linkThatAProbeOfAllLinksEndsCausesNoOther() {
+        site.handleLinkSuspected(START_MS);
+        site.handleDisconnected(FIRST_FOLLOWER, START_MS + 200);
+        assertThat(listProbedLinksUntil(30_000)).isEmpty();
+    }
+
+    @Test
     void lossOfTheLeaderProbesAtOnceAndRelaysLater() {
         site.handleDisconnected(leaderLinkId, START_MS);
         assertThat(listProbedLinksUntil(START_MS)).containsExactly(FIRST_FOLLOWER, SECOND_FOLLOWER);

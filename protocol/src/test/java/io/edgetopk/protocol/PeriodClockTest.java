@@ -9,6 +9,8 @@ import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +46,28 @@ class PeriodClockTest {
 
         assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
         assertThat(getCoverage().windowEndMs()).isGreaterThan(period.getEndMs());
+    }
+
+    @Test
+    void runningSiteMovesItsWindowByUpdatedZoneRules() {
+        Window.Calendar calendar = period.calendar();
+        var rules = ZoneRules.of(ZoneOffset.ofTotalSeconds(-80));
+        var updated = new Window.Calendar(calendar.period(), calendar.zoneId(), rules, calendar.graceMs());
+        long boundaryMs = TestCluster.START_EPOCH_MS + 80_000;
+        cluster.commit(Commands.setClosings(
+                cluster.coordinator.getCatalog().version(),
+                new TreeMap<>(Map.of("r", new Window.Closing(updated, 0, boundaryMs, false)))));
+
+        cluster.runFor(20_000);
+
+        assertThat(cluster.coordinator
+                        .getRankings()
+                        .get("r")
+                        .answer()
+                        .sites()
+                        .get(0)
+                        .windowStartMs())
+                .isEqualTo(boundaryMs);
     }
 
     @Test

@@ -36,6 +36,7 @@ final class RelayConnector {
     private int nextReplicaIndex;
     private int unconfirmedCount;
     private int timeoutExponent;
+    private long closedLinkId;
     private boolean wasLeaderLink;
     private boolean isClosed;
 
@@ -72,7 +73,8 @@ final class RelayConnector {
         if (attempt == null) {
             return;
         }
-        boolean hasFailed = attempt.isCompletedExceptionally();
+        boolean hasFailed = attempt.isCompletedExceptionally()
+                || (attempt.isDone() && attempt.join().getId() == closedLinkId);
         if (!hasFailed
                 && attempt.isDone()
                 && leaderLinkId.equals(OptionalLong.of(attempt.join().getId()))) {
@@ -85,6 +87,11 @@ final class RelayConnector {
             }
             endAttempt("the leader has not answered on the relayed link");
         }
+    }
+
+    /** A link that has ended needs no timeout, and must not lengthen the next one. */
+    void handleLinkClosed(long linkId) {
+        closedLinkId = linkId;
     }
 
     /** Closes the link, and opens no other. */

@@ -133,6 +133,9 @@ final class SiteProtocolDriver implements LinkListener {
     @Override
     public void handleDisconnected(Link link, String reason) {
         links.remove(link.getId());
+        if (link.isRelayed()) {
+            relay.handleLinkClosed(link.getId());
+        }
         long nowMs = SiteWriter.getNowMs();
         handleOutput(
                 link.hasTimedOut()

@@ -148,7 +148,7 @@ abstract class SiteFixture {
         return new Reply(response.statusCode(), Json.MAPPER.readTree(response.body()));
     }
 
-    private NodeCredentials issueCredentials(NodeIdentity identity) throws IOException {
+    NodeCredentials issueCredentials(NodeIdentity identity) throws IOException {
         Path tlsDirectory = directory.resolve(identity.id());
         CertificateAuthority.openOrCreate(directory).issueCertificate(identity, tlsDirectory);
         return NodeCredentials.load(tlsDirectory, identity);

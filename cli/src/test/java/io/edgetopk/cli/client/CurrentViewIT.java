@@ -139,6 +139,9 @@ class CurrentViewIT {
 
         runCommand("rankings", "delete", "default");
         assertThat(runCommand("sites", "list")).contains("s1", "s2", "s3");
+        cluster.killNode("s2");
+        awaitCondition()
+                .untilAsserted(() -> assertThat(runCommand("sites", "list")).containsPattern("s2 +active .* false"));
         runCommand("rankings", "delete", "asia");
         assertThat(runCommand("sites", "list"))
                 .containsPattern("(?s)s1 +active .*s2 +active .*s3 +active .*region=asia");

@@ -1,24 +1,26 @@
 package io.edgetopk.coordinator.replication;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.apache.ratis.util.AtomicFileOutputStream;
 
 /**
  * The index of a committed entry that this replica's log has synced. Raft never removes such an entry, so a log that ends
  * before it is damaged. The file is the index and its complement, overwritten in place within one sector. Single-threaded.
  */
-final class CommitMark {
+final class CommitMark implements Closeable {
     private static final int FILE_BYTES = 2 * Long.BYTES;
 
-    private final Path file;
+    /** It stays open, so that a write needs no free descriptor. Unlike a channel, it survives an interrupt. */
+    private final RandomAccessFile file;
+
     private long index;
 
-    private CommitMark(Path file, long index) {
+    private CommitMark(RandomAccessFile file, long index) {
         this.file = file;
         this.index = index;
     }
@@ -37,7 +39,7 @@ final class CommitMark {
         if (content.limit() != FILE_BYTES || !content.equals(encodeIndex(content.getLong(0)))) {
             throw new IOException("the commit mark " + file + " is damaged");
         }
-        return new CommitMark(file, content.getLong(0));
+        return new CommitMark(new RandomAccessFile(file.toFile(), "rw"), content.getLong(0));
     }
 
     long getIndex() {
@@ -45,13 +47,17 @@ final class CommitMark {
     }
 
     void writeIndex(long committedIndex, boolean isSynced) throws IOException {
-        try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-            channel.write(encodeIndex(committedIndex), 0);
-            if (isSynced) {
-                channel.force(false);
-            }
+        file.seek(0);
+        file.write(encodeIndex(committedIndex).array());
+        if (isSynced) {
+            file.getFD().sync();
         }
         index = committedIndex;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
     }
 
     private static ByteBuffer encodeIndex(long index) {

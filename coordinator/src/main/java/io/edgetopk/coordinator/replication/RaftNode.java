@@ -303,7 +303,9 @@ final class RaftNode implements Closeable {
     @Override
     public void close() throws IOException {
         submitter.shutdown();
-        server.close();
+        try (commitMark) {
+            server.close();
+        }
     }
 
     private void submitElectionPause(boolean isPaused) {

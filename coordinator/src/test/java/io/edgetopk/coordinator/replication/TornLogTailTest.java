@@ -91,6 +91,18 @@ class TornLogTailTest {
         assertThat(segment).hasBinaryContent(damaged);
     }
 
+    /** Opening it again would fail here, as it does in a process without a free descriptor. */
+    @Test
+    void commitMarkIsWrittenWithoutOpeningItsFile(@TempDir Path directory) throws IOException {
+        try (CommitMark mark = CommitMark.open(directory.resolve("before"))) {
+            Files.move(directory.resolve("before"), directory.resolve("after"));
+            mark.writeIndex(7, /* isSynced= */ true);
+        }
+        try (CommitMark mark = CommitMark.open(directory.resolve("after"))) {
+            assertThat(mark.getIndex()).isEqualTo(7);
+        }
+    }
+
     @Test
     void followerRejoinsWithALogThatEndsBeforeItsSnapshot(@TempDir Path directory) throws Exception {
         group.close();

@@ -46,6 +46,9 @@ final class LeaderLocator {
      */
     private static final long IDLE_PROBE_INTERVAL_MS = 75_000;
 
+    /** Covers the retransmission of a probe and the test of its connection. */
+    private static final long PROBE_VALIDITY_MS = 2000;
+
     private enum State {
         SEARCHING,
         REFUSED,
@@ -59,6 +62,7 @@ final class LeaderLocator {
     private final Map<Long, Peer> links = new LinkedHashMap<>();
     private final Map<Long, Fragments> fragments = new HashMap<>();
     private State state = State.SEARCHING;
+    private long probesValidUntilMs = Long.MIN_VALUE;
     private long searchStartMs;
 
     /** The link, term and session number of the leader's last answer. The link has no meaning while searching. */
@@ -93,7 +97,7 @@ final class LeaderLocator {
         boolean isDirect = !isRelayed(linkId);
         links.remove(linkId);
         fragments.remove(linkId);
-        if (isDirect) {
+        if (isDirect && (isLeaderLink(linkId) || nowMs >= probesValidUntilMs)) {
             nextProbeMs = nowMs; // What has ended this link may have dropped the others silently.
         }
         if (isLeaderLink(linkId)) {
@@ -103,6 +107,11 @@ final class LeaderLocator {
                 searchStartMs = Math.min(searchStartMs, nowMs - RELAY_DELAY_MS);
             }
         }
+    }
+
+    /** A link that ends soon after these probes was ended by them, which is no reason to probe the others again. */
+    void recordProbesOfAllLinks(long nowMs) {
+        probesValidUntilMs = nowMs + PROBE_VALIDITY_MS;
     }
 
     Message decodeFrame(long linkId, byte[] frame) {

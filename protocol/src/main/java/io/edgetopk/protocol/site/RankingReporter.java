@@ -39,8 +39,10 @@ final class RankingReporter {
     private static final long MIN_BUILD_INTERVAL_MS = 50;
 
     final int index;
-    final RankingCatalog.Entry ranking;
     final CountResponder counts;
+
+    /** Its id is fixed, but a catalog update can change the rules of its time zone. */
+    RankingCatalog.Entry ranking;
 
     private final RankingStream stream;
     private final long minWindowStartMs;

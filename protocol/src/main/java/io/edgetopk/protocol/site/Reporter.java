@@ -94,6 +94,10 @@ final class Reporter {
             if (!catalog.containsId(reporter.ranking.id())) {
                 reporter.close();
                 rankings.remove(reporter.index);
+            } else {
+                catalog.entries().stream()
+                        .filter(entry -> entry.id() == reporter.ranking.id())
+                        .forEach(entry -> reporter.ranking = entry);
             }
         }
     }

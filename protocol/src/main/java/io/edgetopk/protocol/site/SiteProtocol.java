@@ -64,6 +64,7 @@ public final class SiteProtocol implements LinkProtocol {
     /** Those of the hellos. They stay the previous process's until the rankings that the site leaves have all its events. */
     private SortedMap<String, String> labels;
 
+    private boolean hasChangedLabels;
     private JournalStore journalStore = JournalStore.NONE;
     private IntSupplier laggingSenders = () -> 0;
     private Consumer<Message.MergeReply> mergeReplyListener = reply -> {};
@@ -154,7 +155,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     /** Call when a link shows signs of failure. Its cause may have dropped the other links too. */
     public Output handleLinkSuspected(long nowMs) {
-        return runStep(nowMs, this::probeAllLinks);
+        return runStep(nowMs, output -> probeAllLinks(nowMs, output));
     }
 
     /** Runs {@code listener} once a leader has committed, after this call, that this process is the site's latest. */
@@ -262,7 +263,7 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (message instanceof FollowerNotice notice) {
             locator.handleFollowerNotice(linkId, notice, nowMs);
         } else if (message instanceof Probe) {
-            probeAllLinks(output);
+            probeAllLinks(nowMs, output);
         } else if (message instanceof ForkCheck check) {
             // This process wrote every event of its incarnation, even one that no mirror has confirmed to it yet.
             if (check.incarnationId() != log.getIncarnationId()
@@ -347,6 +348,7 @@ public final class SiteProtocol implements LinkProtocol {
             gate.handleConfirmation(confirmation);
         } else {
             labels = settings.labels();
+            hasChangedLabels = true;
             gate.closeUntilConfirmed();
             closeReporter();
             sendHellos(locator.getLinkIds(), output);
@@ -409,6 +411,9 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private boolean answersLatestHello(List<StreamStart> starts, List<RankingCatalog.Entry> entries) {
+        if (hasChangedLabels && starts.size() != entries.size()) {
+            return false; // It answers a hello with the previous labels.
+        }
         checkRange("stream count", starts.size(), entries.size(), entries.size());
         Hello hello = createHello();
         return IntStream.range(0, starts.size())
@@ -475,7 +480,8 @@ public final class SiteProtocol implements LinkProtocol {
         }
     }
 
-    private void probeAllLinks(Output output) {
+    private void probeAllLinks(long nowMs, Output output) {
+        locator.recordProbesOfAllLinks(nowMs);
         locator.getLinkIds().forEach(id -> send(id, new Probe(), Delivery.PROBE, output));
     }
 

@@ -217,9 +217,9 @@ final class LoggedState implements ReplicaStore {
     @Override
     public boolean isShortOfSpace() {
         try {
-            // The site's next spill cannot be saved before a waiting one.
+            // The site's next spill cannot be saved before a waiting one, and is near once the next table has grown.
             return reserve.isInUse()
-                    || (snapshotter.isWaitingForSpace() && snapshotter.isBusy())
+                    || (snapshotter.isWaitingForSpace() && hasOutgrownSpill())
                     || !directory.hasSpaceFor(HEADROOM_WRITE_COUNT * maxWriteBytes);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the free space of the data directory", e);

@@ -43,6 +43,20 @@ final class MirrorCapacityTest {
     }
 
     @Test
+    void spillThatWaitsForSpaceDefersNoSmallBatch() {
+        MirroredSite system = startSystem(createSettings(30_000, 16 << 20, 1 << 20));
+        for (int seed = 0; system.getStore().getStatistics().spillCount() == 0; seed++) {
+            system.mirrors.get(0).limitDisk(2 << 20);
+            assertThat(commitKeys(system, createRandomKeys(seed, BATCH_KEY_COUNT, 200)))
+                    .hasSize(1);
+        }
+        runSeconds(system, 5);
+
+        assertThat(system.mirrors.get(0).disk.listFiles()).noneMatch(name -> name.startsWith("counts-"));
+        assertThat(commitKeys(system, List.of("a"))).singleElement().isInstanceOf(AppendResult.Saved.class);
+    }
+
+    @Test
     void batchIsConfirmedWhenSpaceReturns() {
         MirroredSite system = startSystem(createSettings(1_000_000, 16 << 20, 1 << 20));
         Machine<MirrorProtocol> mirror = system.mirrors.get(0);

@@ -36,6 +36,15 @@ final class FileDiskTest {
                 .isEqualTo(expectedMode);
     }
 
+    @Test
+    void openingAnExistingDirectoryKeepsItsMode() throws IOException {
+        Files.setAttribute(directory, "unix:mode", 0755);
+
+        FileDisk.openExisting(directory).close();
+
+        assertThat((int) Files.getAttribute(directory, "unix:mode") & 0777).isEqualTo(0755);
+    }
+
     @TempDir
     Path directory;
 

@@ -39,6 +39,11 @@ public final class FileDisk implements Disk {
     public static FileDisk open(Path directory) throws IOException {
         createDirectoriesAndSync(directory.toAbsolutePath());
         PrivateDirectories.createOrRestrict(directory);
+        return openExisting(directory);
+    }
+
+    /** Locks {@code directory} without changing its mode, for a command whose argument may be any directory. */
+    public static FileDisk openExisting(Path directory) throws IOException {
         FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE_NAME), CREATE, WRITE);
         try {
             if (lockChannel.tryLock() == null) {
