@@ -7,6 +7,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
@@ -98,6 +99,23 @@ class ClosingPeriodTest {
         Cut cut = fixture.store.sealCut(
                 catalog.findClosingEntry("r").orElseThrow().id(), START_MS);
         assertThat(cut.getCoverage().windowEndMs() > START_MS + HOUR_MS).isEqualTo(hasLateEvent);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fastClockInTheGraceMarksAPeriodOnlyIfItHasOmittedAnEvent(boolean hasOmittedEvent) throws IOException {
+        openStore(1);
+        long trueTimeMs = START_MS + HOUR_MS + MINUTE_MS;
+        long wrongTimeMs = trueTimeMs + GRACE_MS;
+        commitEvents(List.of(new StoreModel.Event("a", null, 1, START_MS)), START_MS);
+        commitEvents(List.of(new StoreModel.Event("a", null, 1, hasOmittedEvent ? START_MS : trueTimeMs)), wrongTimeMs);
+
+        fixture.store.saveClockCorrection(new ClockCorrection(trueTimeMs + 4000, trueTimeMs, wrongTimeMs));
+        fixture.restartAfterPowerLoss();
+
+        Cut cut = fixture.store.sealCut(setClosing(START_MS, true).id(), START_MS);
+        assertThat(cut.getCount(Key.of("a"))).isOne();
+        assertThat(cut.getCoverage().windowEndMs() > START_MS + HOUR_MS).isEqualTo(hasOmittedEvent);
     }
 
     @Test

@@ -304,7 +304,10 @@ public final class RankingTotals {
         long periodTotal = sumCountedPanes(paneTotals.subMap(scope.firstPane(), scope.endPane()));
         boolean isReported = scope.firstPane() < scope.endPane();
         long endMs = closing.getEndMs();
-        if (damage.isMistimedAt(closing.startMs()) || damage.isMistimedAt(endMs)) {
+        // A fast clock can close the pane before the grace ends. A merge does not transfer its log's closed panes.
+        boolean mayHaveClosedEarly = damage.isMistimedAt(closing.getGraceEndMs())
+                && (isPaneClosed(closing.startMs()) || !mergedLogs.isEmpty());
+        if (damage.isMistimedAt(closing.startMs()) || damage.isMistimedAt(endMs) || mayHaveClosedEarly) {
             endMs = closing.getPaneEndMs(endMs); // Some events may be missing, or belong to another period.
         }
         return new Coverage(
