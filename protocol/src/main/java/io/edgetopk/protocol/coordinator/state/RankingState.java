@@ -100,9 +100,9 @@ public final class RankingState {
         return isGlobal() && !(definition.window() instanceof Window.Closing);
     }
 
-    /** A site that a rebuilt cluster awaits may have any labels, so every ranking names it as missing. */
+    /** A site with unknown labels may have any, so every ranking lists it. */
     boolean selectsSite(SiteRecord site) {
-        return isGlobal() || definition.selectsSite(site.getLabels()) || (site.awaited && site.status.labels() == null);
+        return isGlobal() || definition.selectsSite(site.getLabels()) || site.hasUnknownLabels();
     }
 
     /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */

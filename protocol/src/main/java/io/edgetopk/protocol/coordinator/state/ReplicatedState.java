@@ -344,7 +344,9 @@ public final class ReplicatedState {
         SiteRecord site = sites.find(siteId);
         if (site == null) {
             return "site " + siteId + " is not registered";
-        } else if (command instanceof Retire) {
+        }
+        site.isAbsentSinceRebuild |= featureLevel > 3 && site.hasUnknownLabels();
+        if (command instanceof Retire) {
             return sites.retire(site);
         } else if (featureLevel > 2) {
             String refusal = sites.findResetRefusal(site);

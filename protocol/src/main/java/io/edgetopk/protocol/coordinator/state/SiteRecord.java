@@ -27,6 +27,9 @@ public final class SiteRecord {
     /** True for a site on the roster of a rebuilt cluster, until it reports. No answer exists meanwhile. */
     boolean awaited;
 
+    /** True for a site that was retired or reset while it was awaited, until it connects. From feature level 4 on. */
+    boolean isAbsentSinceRebuild;
+
     /** The wire version of the site's last session. */
     int wireVersion = 1;
 
@@ -73,6 +76,11 @@ public final class SiteRecord {
 
     boolean isRetired() {
         return state == Answer.SiteState.RETIRED;
+    }
+
+    /** Returns true if a rebuilt cluster has not learned the labels of this site of its roster. */
+    boolean hasUnknownLabels() {
+        return (awaited || isAbsentSinceRebuild) && status.labels() == null;
     }
 
     public Map<String, String> getLabels() {

@@ -104,6 +104,7 @@ public final class SiteRegistry {
             markLogLost(site);
             return null;
         }
+        site.isAbsentSinceRebuild = false;
         return site;
     }
 

@@ -148,6 +148,9 @@ public final class SnapshotCodec {
         writer.writeEnum(site.state);
         writer.writeBoolean(site.reachable);
         writer.writeBoolean(site.awaited);
+        if (version > 3) {
+            writer.writeBoolean(site.isAbsentSinceRebuild);
+        }
     }
 
     private static void readSite(BitReader reader, ReplicatedState state) {
@@ -167,6 +170,7 @@ public final class SnapshotCodec {
         site.state = reader.readEnum(SiteState.class);
         site.reachable = reader.readBoolean();
         site.awaited = reader.readBoolean();
+        site.isAbsentSinceRebuild = state.featureLevel > 3 && reader.readBoolean();
     }
 
     private static void writeRetirement(BitWriter writer, RankedSite site) {
