@@ -57,8 +57,9 @@ final class PeriodHistory {
                 .isPresent()) {
             return CompletableFuture.completedFuture(oldest);
         }
-        List<String> awaitedIds = closing == null
-                        || start.toEpochMilli() < closing.window().startMs()
+        boolean isClosed =
+                closing == null || start.toEpochMilli() < closing.window().startMs();
+        List<String> awaitedIds = closing == null || isClosed
                 ? List.of()
                 : oldest.map(PeriodAnswer::awaitedSites)
                         .filter(ids -> !ids.isEmpty()
@@ -67,7 +68,19 @@ final class PeriodHistory {
                                                 + closing.window().calendar().graceMs())
                         .orElseGet(() -> listActiveSites(state, ranking));
         return findLastView(ranking, start, end)
+                .thenCompose(view -> isClosed && view.isPresent()
+                        ? checkRetained(ranking, end).thenApply(isRetained -> view.filter(unused -> isRetained))
+                        : CompletableFuture.completedFuture(view))
                 .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
+    }
+
+    /**
+     * Completes with false if the history begins at {@code end} or later. The period's final answer may then have expired,
+     * while the sample at {@code end} is in the next hour's file.
+     */
+    private CompletableFuture<Boolean> checkRetained(PublishedRanking ranking, Instant end) {
+        return history.findAnswer(ranking.getHistoryDirectory(), end.minusMillis(1))
+                .thenApply(Optional::isPresent);
     }
 
     /** The sample at the period's end is its last view, unless the sites' clocks had passed the end by then. */

@@ -6,14 +6,22 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.HourFiles;
+import io.edgetopk.protocol.coordinator.Answer;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +91,44 @@ class HistoryApiTest {
 
         assumeThat(Instant.now()).isBefore(nextMinute);
         assertThat(response.statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void sampleAtTheEndOfAnExpiredPeriodIsNotItsAnswer() throws IOException {
+        cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/utc", "{\"window\": \"hour\"}");
+        Instant start = Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofHours(5));
+        Instant end = start.plus(Duration.ofHours(1));
+        var states = new StateSequence();
+        states.sites = List.of(StateSequence.createSite("s1", Answer.SiteState.ACTIVE, start.toEpochMilli()));
+        states.applyEntry(0);
+        TopK view = states.current.rankings().get("r").currentAnswer().getTopK();
+        var backup = new HourFiles(directory.resolve("backup"), () -> {});
+        for (Instant time : List.of(start, end)) {
+            backup.addAnswers("utc", new TreeMap<>(Map.of(time.toEpochMilli(), view)));
+        }
+        await().atMost(TestCoordinators.TIMEOUT)
+                .until(() -> cluster.sendGet("c1", "/v1/rankings/utc/history?at=2100-01-01T00:00:00Z")
+                                .statusCode()
+                        == 200);
+        Path samples = listFiles(directory.resolve("c1/history")).stream()
+                .filter(child -> child.getFileName().toString().matches("utc\\.\\d+"))
+                .findAny()
+                .orElseThrow();
+        for (Path file : listFiles(directory.resolve("backup/utc"))) {
+            Files.move(file, samples.resolve(file.getFileName()));
+        }
+        String path = "/v1/rankings/utc/history?period=" + start;
+        assertThat(cluster.sendGet("c1", path).body()).contains("\"final\":false");
+
+        Files.delete(listFiles(samples).first());
+
+        assertThat(cluster.sendGet("c1", path).statusCode()).isEqualTo(404);
+    }
+
+    private static SortedSet<Path> listFiles(Path parent) throws IOException {
+        try (Stream<Path> files = Files.list(parent)) {
+            return new TreeSet<>(files.toList());
+        }
     }
 
     private void putRanking(int k) throws IOException {

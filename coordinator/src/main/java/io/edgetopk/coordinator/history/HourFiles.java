@@ -184,8 +184,10 @@ public final class HourFiles {
         }
     }
 
+    /** The order is by name, so that a ranking's samples expire before its final answers, whose directory has a suffix. */
     List<String> listRankings() throws IOException {
         return listNames(root).stream()
+                .sorted()
                 .filter(name -> Files.isDirectory(root.resolve(name)))
                 .toList();
     }
