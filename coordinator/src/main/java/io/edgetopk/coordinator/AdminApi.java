@@ -70,7 +70,11 @@ final class AdminApi {
                 .addAsyncRoute("PUT", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::putRanking)
                 .addAsyncRoute("DELETE", "/v1/admin/rankings/{name}", AccessScope.ADMIN, this::deleteRanking)
                 .addAsyncRoute("POST", "/v1/admin/replicas", AccessScope.ADMIN, this::setReplicas)
-                .addRoute("POST", "/v1/admin/force-recovery", AccessScope.ADMIN, request -> forceRecovery())
+                .addAsyncRoute(
+                        "POST",
+                        "/v1/admin/force-recovery",
+                        AccessScope.ADMIN,
+                        request -> checkClientIsWaiting(request).thenApply(ignored -> forceRecovery()))
                 .discardBody();
     }
 
@@ -91,18 +95,19 @@ final class AdminApi {
                 .mapToInt(peer -> peer.featureLevels().supported())
                 .reduce(FormatVersion.LATEST, Math::min);
         return runCommand(
+                request,
                 Commands.initialize(clusterId, roster, featureLevel),
                 "initialized cluster " + HexFormat.of().toHexDigits(clusterId));
     }
 
     private CompletableFuture<Response> retireSite(Request request) {
         String siteId = checkId(NodeRole.SITE, request.getPathParameter("id"));
-        return runCommand(Commands.retire(siteId), "retired site " + siteId);
+        return runCommand(request, Commands.retire(siteId), "retired site " + siteId);
     }
 
     private CompletableFuture<Response> resetSite(Request request) {
         String siteId = checkId(NodeRole.SITE, request.getPathParameter("id"));
-        return runCommand(Commands.reset(siteId), "reset site " + siteId);
+        return runCommand(request, Commands.reset(siteId), "reset site " + siteId);
     }
 
     private CompletableFuture<Response> putRanking(Request request) {
@@ -110,6 +115,7 @@ final class AdminApi {
         Map<String, Object> fields = parseFields(request);
         RankingDefinition requested = parseDefinition(fields);
         return runOperation(
+                        request,
                         () -> {
                             RankingDefinition definition =
                                     RankingChanges.resolveDefinition(appliedState.get(), name, requested, fields);
@@ -163,6 +169,7 @@ final class AdminApi {
     private CompletableFuture<Response> deleteRanking(Request request) {
         String name = checkRankingName(request);
         return runOperation(
+                request,
                 () -> {
                     if (!appliedState.get().rankings().containsKey(name)) {
                         throw new HttpException(404, "unknown_ranking", "ranking " + name + " does not exist");
@@ -219,6 +226,7 @@ final class AdminApi {
         var addresses = new TreeMap<String, String>();
         requested.forEach((id, address) -> addresses.put(checkId(NodeRole.COORDINATOR, id), normalizeAddress(address)));
         return runOperation(
+                request,
                 () -> {
                     checkQuorumSurvives(addresses.keySet());
                     return replica.setMembers(addresses);
@@ -247,13 +255,14 @@ final class AdminApi {
         }
     }
 
-    private CompletableFuture<Response> runCommand(byte[] command, String successMessage) {
-        return runOperation(() -> replica.submitCommand(command), successMessage);
+    private CompletableFuture<Response> runCommand(Request request, byte[] command, String successMessage) {
+        return runOperation(request, () -> replica.submitCommand(command), successMessage);
     }
 
     private CompletableFuture<Response> runOperation(
-            Supplier<CompletableFuture<CommitResult>> operation, String successMessage) {
+            Request request, Supplier<CompletableFuture<CommitResult>> operation, String successMessage) {
         return HttpFailures.mapNotCurrent(replica.awaitBarrier())
+                .thenCompose(ignored -> checkClientIsWaiting(request))
                 .thenCompose(ignored -> HttpFailures.mapUnavailable(operation.get(), 504, "outcome_unknown"))
                 .thenApply(result -> {
                     if (result.refusal() != null) {
@@ -262,6 +271,17 @@ final class AdminApi {
                     LOG.info("An operator {}", successMessage);
                     return createResponse(successMessage);
                 });
+    }
+
+    /** A request can wait in the socket of a paused replica until its client has timed out and run other commands. */
+    private static CompletableFuture<Void> checkClientIsWaiting(Request request) {
+        return request.checkClientClosed().thenAccept(isClosed -> {
+            if (isClosed) {
+                LOG.warn("Dropping an operator's command, because its client has closed the connection");
+                throw createBadRequest("the command was not executed, because the client closed its direction of the"
+                        + " connection: keep it open until the response arrives");
+            }
+        });
     }
 
     private static Response createResponse(String message) {

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,9 +9,14 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.HttpSettings;
+import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -18,8 +24,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminApiTest {
     @Test
@@ -74,20 +83,66 @@ class AdminApiTest {
         assertThat(response.statusCode()).isEqualTo(409);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE, rankings/r, ''",
+        "PUT, rankings/r, {}",
+        "POST, sites/s1/reset, ''",
+        "POST, sites/s1/retire, ''",
+        "POST, replicas, '{\"replicas\": {\"c1\": \"127.0.0.1:1\"}}'",
+        "POST, force-recovery, ''"
+    })
+    void doesNotRunACommandWhoseClientClosedTheConnectionDuringAPause(
+            String method, String resource, String body, @TempDir Path directory) throws Exception {
+        var states = new StateSequence();
+        states.applyEntry(0);
+        String request = method + " /v1/admin/" + resource + " HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
+        try (var cluster = new TestCoordinators(directory, "c1");
+                var loops = new EventLoops("test", 1)) {
+            var pauses = new Phaser(2);
+            var router = new Router().addRoute("GET", "/pause", AccessScope.READ, unused -> {
+                pauses.arriveAndAwaitAdvance();
+                pauses.arriveAndAwaitAdvance();
+                return Response.ofJson(200, new byte[0]);
+            });
+            InetSocketAddress address = startApi(cluster, loops, router, states);
+
+            String response = await().atMost(TestCoordinators.TIMEOUT)
+                    .until(() -> sendDuringPause(address, pauses, request), latest -> !latest.contains("not_current"));
+
+            assertThat(response).startsWith("HTTP/1.1 400").contains("was not executed");
+        }
+    }
+
+    /** Sends {@code request} and the end of the stream while the server's only I/O thread is blocked. */
+    private static String sendDuringPause(InetSocketAddress address, Phaser pauses, String request) throws IOException {
+        try (var pausing = new Socket(address.getHostString(), address.getPort())) {
+            pausing.getOutputStream().write("GET /pause HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            pauses.arriveAndAwaitAdvance();
+            try (var client = new Socket(address.getHostString(), address.getPort())) {
+                client.getOutputStream().write(request.getBytes(UTF_8));
+                client.shutdownOutput();
+                pauses.arriveAndAwaitAdvance();
+                return new String(client.getInputStream().readAllBytes(), UTF_8);
+            }
+        }
+    }
+
+    private static InetSocketAddress startApi(
+            TestCoordinators cluster, EventLoops loops, Router router, StateSequence states) throws IOException {
+        new AdminApi(cluster.getReplica("c1"), () -> states.current, unused -> CompletableFuture.completedFuture(true))
+                .addRoutes(router);
+        var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));
+        return HttpServer.start(loops, settings, router, new Metrics()).getAddress();
+    }
+
     /** Sends the request to an API that sees the current state of {@code states}. */
     private static HttpResponse<String> putRanking(Path directory, StateSequence states, String name, String body)
             throws Exception {
         try (var cluster = new TestCoordinators(directory, "c1");
                 var loops = new EventLoops("test", 1)) {
-            var router = new Router();
-            new AdminApi(
-                            cluster.getReplica("c1"),
-                            () -> states.current,
-                            unused -> CompletableFuture.completedFuture(true))
-                    .addRoutes(router);
-            var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));
-            String address = Addresses.format(
-                    HttpServer.start(loops, settings, router, new Metrics()).getAddress());
+            String address = Addresses.format(startApi(cluster, loops, new Router(), states));
             HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/admin/rankings/" + name))
                     .PUT(HttpRequest.BodyPublishers.ofString(body))
                     .build();

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -269,7 +270,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 route.pathParameters(),
                 RequestTargets.decodeTarget(current.head.uri()).parameters(),
                 body,
-                channel.eventLoop());
+                channel.eventLoop(),
+                this::checkClientClosed);
         current.isHandlerRunning = true;
         CompletionStage<Response> handled = body.decodeIfSmall()
                 ? route.handler().handleRequest(request)
@@ -288,6 +290,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 channel.eventLoop().execute(() -> sendResponse(current, result));
             }
         });
+    }
+
+    /** The event loop polls its sockets before it runs a task that it has scheduled itself, so it has read a pending FIN by then. */
+    private CompletableFuture<Boolean> checkClientClosed() {
+        var isClosed = new CompletableFuture<Boolean>();
+        EventLoop loop = channel.eventLoop();
+        loop.execute(() -> loop.schedule(
+                () -> isClosed.complete(isInputShutDown || !channel.isActive()), 1, TimeUnit.MILLISECONDS));
+        return isClosed;
     }
 
     private void abortUpload(Exchange current) {

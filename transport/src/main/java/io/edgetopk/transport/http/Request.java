@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** A complete HTTP request. */
@@ -19,18 +21,26 @@ public final class Request {
     private final Map<String, List<String>> queryParameters;
     private final RequestBody body;
     private final Executor executor;
+    private final Supplier<CompletableFuture<Boolean>> closeCheck;
 
     Request(
             HttpHeaders headers,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
             RequestBody body,
-            Executor executor) {
+            Executor executor,
+            Supplier<CompletableFuture<Boolean>> closeCheck) {
         this.headers = headers;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
         this.body = body;
         this.executor = executor;
+        this.closeCheck = closeCheck;
+    }
+
+    /** Completes, on the I/O thread, with whether the client has closed the connection or its direction of it. */
+    public CompletableFuture<Boolean> checkClientClosed() {
+        return closeCheck.get();
     }
 
     /** Returns the connection's I/O thread, for building the response away from a thread that is a bottleneck. */
