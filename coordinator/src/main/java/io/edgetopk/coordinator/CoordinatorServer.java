@@ -56,9 +56,10 @@ public final class CoordinatorServer implements Closeable {
     private final ConsistentReader reader;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;
+    private final SitePortMonitor sitePortMonitor;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
-    private final EventLoops linkLoops;
+    final EventLoops linkLoops;
 
     private final EventLoops httpLoops;
 
@@ -77,6 +78,7 @@ public final class CoordinatorServer implements Closeable {
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         answerHistory =
                 new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
+        sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
     }
@@ -105,6 +107,7 @@ public final class CoordinatorServer implements Closeable {
 
     @Override
     public void close() throws IOException {
+        sitePortMonitor.close();
         httpLoops.close();
         linkLoops.close();
         streams.close();
@@ -120,6 +123,7 @@ public final class CoordinatorServer implements Closeable {
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
+        sitePortMonitor.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();

@@ -94,6 +94,11 @@ final class TestCoordinators implements AutoCloseable {
         servers.remove(id).close();
     }
 
+    /** Closes the site listener of {@code id} and its links. */
+    void closeSitePort(String id) {
+        servers.get(id).linkLoops.close();
+    }
+
     void deleteDisk(String id) throws IOException {
         FileUtils.deleteFully(root.resolve(id));
     }

@@ -1,7 +1,7 @@
 package io.edgetopk.coordinator.replication;
 
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,7 +33,7 @@ final class PeerMonitor {
     private final PeerClient client;
     private final Executor blockingExecutor;
     private final Map<String, ReplicaReport> reports = new ConcurrentHashMap<>();
-    private final Map<String, Long> silentSinceMs = new HashMap<>();
+    private final Map<String, Long> silentSinceMs = new ConcurrentHashMap<>();
     private final Set<String> downIds = ConcurrentHashMap.newKeySet();
     private final Set<String> channelCheckIds = ConcurrentHashMap.newKeySet();
 
@@ -53,6 +53,12 @@ final class PeerMonitor {
     boolean isReachabilityKnown(Collection<String> ids, Set<String> reachableIds) {
         return ids.stream()
                 .allMatch(id -> id.equals(settings.id()) || reachableIds.contains(id) || downIds.contains(id));
+    }
+
+    /** Returns whether every probe of {@code id} has failed for at least {@code durationMs}. */
+    boolean isSilentFor(String id, long durationMs) {
+        Long sinceMs = silentSinceMs.get(id);
+        return sinceMs != null && MonotonicClock.getNowMs() - sinceMs >= durationMs;
     }
 
     /** Probes every replica in {@code addresses} but this one, and waits for all results. Single-threaded. */
@@ -124,9 +130,7 @@ final class PeerMonitor {
         if (channelCheckIds.add(id)) {
             blockingExecutor.execute(() -> {
                 try {
-                    if (node.findChannels(id).stream().anyMatch(channel -> isChannelSilent(channel, id))
-                            && reports.containsKey(id)
-                            && !mayBeSendingSnapshot(id)) {
+                    if (hasDeadChannel(id) && reports.containsKey(id)) {
                         resetUnusedConnections(id);
                     }
                 } finally {
@@ -136,11 +140,12 @@ final class PeerMonitor {
         }
     }
 
-    /** A call waits behind a snapshot on the same channel, and the follower replies only after a whole chunk. */
-    private boolean mayBeSendingSnapshot(String id) {
-        ReplicaReport report = reports.get(id);
-        return node.getLeadership().isSelf()
-                && (report == null || report.lastEntry().index() < node.getSnapshotIndex());
+    /** A call waits behind a snapshot on the same channel, and the follower replies only after a whole chunk. Blocks. */
+    private boolean hasDeadChannel(String id) {
+        List<ManagedChannel> channels = node.findChannels(id);
+        return !channels.isEmpty()
+                && ((isChannelSilent(channels.get(0), id) && !node.isSendingSnapshotTo(id))
+                        || isChannelSilent(channels.get(1), id));
     }
 
     /** A refusal is a reply too. Blocks. */

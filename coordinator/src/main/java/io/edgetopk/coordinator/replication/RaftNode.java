@@ -74,6 +74,7 @@ final class RaftNode implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionSwitch electionSwitch;
+    private final Map<String, SnapshotFlowControl> snapshotTransfers;
 
     /** Ratis blocks a submitter until the entry is appended. One thread also keeps the stamps in log order. */
     private final ExecutorService submitter =
@@ -108,7 +109,7 @@ final class RaftNode implements Closeable {
                 .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();
-        SnapshotFlowControl.installInterceptor(getPeerClients(server));
+        snapshotTransfers = SnapshotFlowControl.installInterceptor(getPeerClients(server));
         division = server.getDivision(GROUP_ID);
         electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());
     }
@@ -148,6 +149,10 @@ final class RaftNode implements Closeable {
     /** Returns the index of the last entry that is synced to the disk. */
     long getFlushIndex() {
         return division.getRaftLog().getFlushIndex();
+    }
+
+    long getCommitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
     }
 
     /** Returns the index of the latest snapshot, or -1. */
@@ -244,6 +249,11 @@ final class RaftNode implements Closeable {
                         && follower.getLastRpcElapsedTimeMs() <= maxAgeMs);
     }
 
+    boolean isSendingSnapshotTo(String peerId) {
+        SnapshotFlowControl transfers = snapshotTransfers.get(peerId);
+        return transfers != null && transfers.isTransferActive();
+    }
+
     /** Sets whether this replica starts no election when the leader is silent. Call it periodically. Blocks. */
     void setElectionsPaused(boolean isPaused) {
         electionSwitch.setPaused(isPaused);
@@ -259,7 +269,10 @@ final class RaftNode implements Closeable {
         electionSwitch.becomeFollowerIf(DivisionInfo::isLeader, reason);
     }
 
-    /** Returns the channels of Ratis's votes and appends to {@code peerId}, or none if it does not know that peer. Blocks. */
+    /**
+     * Returns Ratis's channels to {@code peerId}, or none if it does not know that peer. The first carries votes, entries
+     * and snapshots, and the second heartbeats. Blocks.
+     */
     List<ManagedChannel> findChannels(String peerId) {
         try {
             Object peerClient = getPeerClients(server).getProxy(RaftPeerId.valueOf(peerId));

@@ -46,6 +46,9 @@ public final class RaftReplica implements Closeable {
     /** Several elections long. */
     private static final long COMMIT_TIMEOUT_MS = 5_000;
 
+    /** A probe has half the timeout of a read, so a few failed probes do not show that reads fail. */
+    private static final long PEER_SILENCE_TIMEOUT_MS = 5_000;
+
     private static final long MEMBERSHIP_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS + COMMIT_TIMEOUT_MS;
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
 
@@ -146,10 +149,12 @@ public final class RaftReplica implements Closeable {
 
     /** Returns why this replica cannot serve a read, as far as it knows without asking a peer. */
     public Optional<String> getUnavailableReason() {
-        return findNoLeaderReason(getLeadership())
+        Leadership current = getLeadership();
+        return findNoLeaderReason(current)
                 .or(() -> recovery.isRecovered()
                         ? Optional.empty()
-                        : Optional.of("replica " + settings.id() + " is catching up"));
+                        : Optional.of("replica " + settings.id() + " is catching up"))
+                .or(() -> findSilentPeerReason(current).map(reason -> "replica " + settings.id() + " " + reason));
     }
 
     /** Returns whether every other member is in {@code reachableIds}, or has been silent for seconds. */
@@ -245,6 +250,11 @@ public final class RaftReplica implements Closeable {
                 MEMBERSHIP_TIMEOUT_MS);
     }
 
+    /** Completes when {@code peerId} leads instead of this replica. Commands are refused meanwhile. */
+    public CompletableFuture<CommitResult> transferLeadership(String peerId) {
+        return Futures.limitDuration(node.transferLeadership(peerId), COMMIT_TIMEOUT_MS, "the transfer of leadership");
+    }
+
     /**
      * Lets a restarted replica vote without reports from the peers that are down. That is safe only if its disk is
      * neither old nor empty.
@@ -331,6 +341,22 @@ public final class RaftReplica implements Closeable {
                 .map(reason -> "replica " + settings.id() + " " + reason);
     }
 
+    /** A read needs this replica's own calls to the leader and to a majority, which the leader's heartbeats do not test. */
+    private Optional<String> findSilentPeerReason(Leadership current) {
+        long timeoutMs = Math.max(PEER_SILENCE_TIMEOUT_MS, settings.getRequestTimeoutMs());
+        String leaderId = current.leaderId();
+        if (leaderId != null && monitor.isSilentFor(leaderId, timeoutMs)) {
+            return Optional.of("cannot call leader " + leaderId + " on its Raft port");
+        }
+        Set<String> memberIds = node.getMembership().current().keySet();
+        List<String> silentIds = memberIds.stream()
+                .filter(id -> monitor.isSilentFor(id, timeoutMs))
+                .toList();
+        return 2 * silentIds.size() < memberIds.size()
+                ? Optional.empty()
+                : Optional.of("cannot call replicas " + silentIds + " on their Raft ports, and so has no majority");
+    }
+
     /** The joint membership is the last entry that a removed replica receives, so this stays true for it. */
     private boolean isLeaving() {
         Membership membership = node.getMembership();
@@ -380,6 +406,7 @@ public final class RaftReplica implements Closeable {
         }
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
         watchdog.checkProgress(node.getAppliedIndex(), fetchExpectedIndex(), MonotonicClock.getNowMs());
+        role.handleReports(self, reports);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);
         if (!recovery.isRecovered()) {

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -7,7 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the replica's role, and corrects it where Ratis does not: it starts and pauses elections, and steps down on a
- * full or stalled disk. It polls, because Ratis has no callback for a follower's loss of its leader.
+ * full or stalled disk, or if its entries reach no follower. It polls, because Ratis has no callback for a follower's loss of its leader.
  */
 final class RoleMonitor {
     /** Adds about 1% to a failover. */
@@ -20,6 +21,7 @@ final class RoleMonitor {
     private final CandidacyGuard candidacyGuard;
     private final DiskSpaceMonitor diskSpace;
     private final LogSyncMonitor logSync = new LogSyncMonitor();
+    private final CommitStallMonitor commitStall;
     private final BiConsumer<Leadership, Leadership> onChange;
     private volatile Leadership leadership = Leadership.NONE;
     private long lastPollMs;
@@ -37,6 +39,7 @@ final class RoleMonitor {
         this.candidacyGuard = candidacyGuard;
         this.diskSpace = diskSpace;
         this.onChange = onChange;
+        commitStall = new CommitStallMonitor(settings.getRequestTimeoutMs());
     }
 
     /** Thread-safe. */
@@ -47,6 +50,14 @@ final class RoleMonitor {
     /** Returns why the replica must not write, or empty. Thread-safe. */
     Optional<String> findDiskFault() {
         return diskSpace.findShortage().or(logSync::findStall);
+    }
+
+    /** Call it on one thread, after each round of probes. It also covers a leader whose first entry is not committed. */
+    void handleReports(ReplicaReport self, Map<String, ReplicaReport> reports) {
+        long commitIndex = node.getCommitIndex();
+        boolean isUndelivered = CommitStallMonitor.isMajorityWithoutEntries(
+                self, commitIndex, reports, id -> node.isReplicatingTo(id, settings.getRequestTimeoutMs()));
+        commitStall.checkProgress(commitIndex, isUndelivered ? node.getFlushIndex() : -1, MonotonicClock.getNowMs());
     }
 
     /** Call it on one thread. Blocks. */
@@ -60,9 +71,12 @@ final class RoleMonitor {
                 node.getLastEntry().index(),
                 leadership.isSelf() && node.getMembership().current().size() > 1,
                 MonotonicClock.getNowMs());
-        Optional<String> diskFault = findDiskFault();
-        candidacyGuard.updateElections(diskFault.isEmpty());
-        diskFault.ifPresent(node::stepDown);
+        Optional<String> stepDownReason = findDiskFault()
+                .or(() -> commitStall.mustNotLead(MonotonicClock.getNowMs())
+                        ? Optional.of("cannot send its entries")
+                        : Optional.empty());
+        candidacyGuard.updateElections(stepDownReason.isEmpty());
+        stepDownReason.ifPresent(node::stepDown);
         detectLeaderFailure();
 
         Leadership previous = leadership;

@@ -2,7 +2,11 @@ package io.edgetopk.coordinator.replication;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftPeer;
@@ -28,20 +32,41 @@ final class SnapshotFlowControl implements ClientInterceptor {
     private static final int MAX_PENDING_CHUNKS =
             GrpcConfigKeys.Server.INSTALL_SNAPSHOT_REQUEST_ELEMENT_LIMIT_DEFAULT - 1;
 
-    private SnapshotFlowControl() {}
+    /** Ratis has no timeout for the replies to a snapshot's last chunks. */
+    private static final long REPLY_TIMEOUT_MS = ProgressWatchdog.STALL_TIMEOUT_MS;
 
-    /** Applies to each client that {@code peerClients} creates after this call. Ratis has no hook for client interceptors. */
+    private static final long NO_TRANSFER = Long.MIN_VALUE;
+
+    /** When the wait for a chunk's reply ends. A transfer that Ratis cancels and repeats does not extend it. */
+    private final AtomicLong replyDeadlineMs = new AtomicLong(NO_TRANSFER);
+
+    private final LongSupplier clock;
+
+    SnapshotFlowControl(LongSupplier clock) {
+        this.clock = clock;
+    }
+
+    /**
+     * Applies to each client that {@code peerClients} creates after this call. Ratis has no hook for client interceptors.
+     *
+     * @return the interceptor of each peer's latest client, by peer id
+     */
     @SuppressWarnings("unchecked") // The declared type of createProxy.
-    static void installInterceptor(PeerProxyMap<?> peerClients) {
+    static Map<String, SnapshotFlowControl> installInterceptor(PeerProxyMap<?> peerClients) {
+        var interceptors = new ConcurrentHashMap<String, SnapshotFlowControl>();
         try {
             Field factoryField = PeerProxyMap.class.getDeclaredField("createProxy");
             Field stubField = Class.forName("org.apache.ratis.grpc.server.GrpcServerProtocolClient")
                     .getDeclaredField("asyncStub");
             Field.setAccessible(new Field[] {factoryField, stubField}, true);
             var factory = (CheckedFunction<RaftPeer, Object, IOException>) factoryField.get(peerClients);
-            CheckedFunction<RaftPeer, Object, IOException> interceptingFactory =
-                    peer -> interceptStub(factory.apply(peer), stubField);
+            CheckedFunction<RaftPeer, Object, IOException> interceptingFactory = peer -> {
+                var interceptor = new SnapshotFlowControl(MonotonicClock::getNowMs);
+                interceptors.put(peer.getId().toString(), interceptor);
+                return interceptor.interceptStub(factory.apply(peer), stubField);
+            };
             factoryField.set(peerClients, interceptingFactory);
+            return interceptors;
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this version of Ratis creates its gRPC clients in another way", e);
         }
@@ -53,10 +78,15 @@ final class SnapshotFlowControl implements ClientInterceptor {
         return method.equals(RaftServerProtocolServiceGrpc.getInstallSnapshotMethod()) ? new Transfer<>(call) : call;
     }
 
-    private static Object interceptStub(Object peerClient, Field stubField) throws IOException {
+    /** Returns whether a transfer is in progress, and began or had a reply within {@link #REPLY_TIMEOUT_MS}. */
+    boolean isTransferActive() {
+        return clock.getAsLong() < replyDeadlineMs.get();
+    }
+
+    private Object interceptStub(Object peerClient, Field stubField) throws IOException {
         try {
             var stub = (AbstractStub<?>) stubField.get(peerClient);
-            stubField.set(peerClient, stub.withInterceptors(new SnapshotFlowControl()));
+            stubField.set(peerClient, stub.withInterceptors(this));
             return peerClient;
         } catch (IllegalAccessException e) {
             throw new IOException("cannot replace " + stubField, e);
@@ -64,7 +94,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
     }
 
     /** Ratis cancels a call whose chunk gets no reply in time, which also ends the wait for a permit. */
-    private static final class Transfer<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private final class Transfer<Q, R> extends SimpleForwardingClientCall<Q, R> {
         private final Semaphore permits = new Semaphore(MAX_PENDING_CHUNKS);
         private volatile boolean isClosed;
 
@@ -74,16 +104,21 @@ final class SnapshotFlowControl implements ClientInterceptor {
 
         @Override
         public void start(Listener<R> listener, Metadata headers) {
+            replyDeadlineMs.compareAndSet(NO_TRANSFER, clock.getAsLong() + REPLY_TIMEOUT_MS);
             super.start(
                     new SimpleForwardingClientCallListener<>(listener) {
                         @Override
                         public void onMessage(R reply) {
+                            replyDeadlineMs.set(clock.getAsLong() + REPLY_TIMEOUT_MS);
                             permits.release();
                             super.onMessage(reply);
                         }
 
                         @Override
                         public void onClose(Status status, Metadata trailers) {
+                            if (status.getCode() != Status.Code.CANCELLED) {
+                                replyDeadlineMs.set(NO_TRANSFER);
+                            }
                             try {
                                 super.onClose(status, trailers);
                             } finally {

@@ -3,10 +3,12 @@ package io.edgetopk.coordinator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,30 +31,64 @@ class DroppedConnectionTest {
         }
     }
 
-    /** The connection is as silent as one whose calls wait behind a snapshot. */
     @Test
-    void leaderKeepsASilentConnectionToAFollowerThatIsBehindItsSnapshot(@TempDir Path directory) throws Exception {
+    void leaderRenewsASilentConnectionToAFollowerThatIsBehindItsSnapshot(@TempDir Path directory) throws Exception {
         try (var group = new TestGroup(directory)) {
-            group.setElectionTimeoutMs(1_000);
-            group.setSnapshotThresholdBytes(1);
-            group.startGroup("a", "b", "c");
-            String leader = group.awaitLeader();
+            String leader = startSnapshottingGroup(group);
             String follower = group.getOtherPeers(leader).get(0);
-            RaftNode leaderNode = group.getNode(leader);
-            RaftNode followerNode = group.getNode(follower);
-            group.blockAppends(follower);
-            await().atMost(TestGroup.TIMEOUT).until(() -> {
-                group.writeValue(leader, UUID.randomUUID().toString());
-                return leaderNode.getSnapshotIndex()
-                        > followerNode.getLastEntry().index() + 1;
-            });
-            List<ManagedChannel> channels = leaderNode.findChannels(follower);
+            advanceSnapshotPastFollower(group, leader, follower);
+            List<ManagedChannel> channels = group.getNode(leader).findChannels(follower);
             group.dropVoteConnection(leader, follower);
 
             assertThat(channels).isNotEmpty();
-            await().during(Duration.ofSeconds(8))
-                    .atMost(Duration.ofSeconds(20))
-                    .until(() -> channels.stream().noneMatch(ManagedChannel::isShutdown));
+            await().atMost(TestGroup.TIMEOUT).until(() -> channels.stream().allMatch(ManagedChannel::isShutdown));
         }
+    }
+
+    /** The connection is as silent as one on which a chunk is being sent slowly. */
+    @Test
+    void leaderKeepsASilentConnectionThatCarriesASnapshot(@TempDir Path directory) throws Exception {
+        try (var group = new TestGroup(directory)) {
+            String leader = startSnapshottingGroup(group);
+            String follower = group.getOtherPeers(leader).get(0);
+            RaftNode leaderNode = group.getNode(leader);
+            group.stallSnapshots(follower);
+            group.stopReplica(follower);
+            var segments = new LogSegments(leaderNode.getDivision());
+            long followerIndex = leaderNode.getLastEntry().index();
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                group.writeValue(leader, UUID.randomUUID().toString());
+                segments.closeOpenSegment();
+                segments.deleteSegments(leaderNode.getSnapshotIndex());
+                return leaderNode.getDivision().getRaftLog().getStartIndex() > followerIndex + 2;
+            });
+            group.startReplica(follower);
+            await().atMost(TestGroup.TIMEOUT).until(() -> group.getStalledSnapshotCount() > 0);
+
+            // The follower's return causes one renewal. A silent connection would be renewed every 4 s.
+            var previousChannels = new AtomicReference<List<ManagedChannel>>();
+            await().during(Duration.ofSeconds(8)).atMost(TestGroup.TIMEOUT).until(() -> {
+                List<ManagedChannel> channels = leaderNode.findChannels(follower);
+                return !channels.isEmpty() && channels.equals(previousChannels.getAndSet(channels));
+            });
+        }
+    }
+
+    private static String startSnapshottingGroup(TestGroup group) throws IOException {
+        group.setElectionTimeoutMs(1_000);
+        group.setSnapshotThresholdBytes(1);
+        group.startGroup("a", "b", "c");
+        return group.awaitLeader();
+    }
+
+    private static void advanceSnapshotPastFollower(TestGroup group, String leader, String follower)
+            throws ReflectiveOperationException {
+        RaftNode leaderNode = group.getNode(leader);
+        RaftNode followerNode = group.getNode(follower);
+        group.blockAppends(follower);
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            group.writeValue(leader, UUID.randomUUID().toString());
+            return leaderNode.getSnapshotIndex() > followerNode.getLastEntry().index() + 1;
+        });
     }
 }

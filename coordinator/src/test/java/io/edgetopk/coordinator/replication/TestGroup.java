@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
@@ -50,6 +51,9 @@ final class TestGroup implements AutoCloseable {
     private final Set<String> appendBlockedIds = ConcurrentHashMap.newKeySet();
     private final Set<String> changeBlockedIds = ConcurrentHashMap.newKeySet();
     private final Set<String> snapshotBlockedIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> snapshotStalledIds = ConcurrentHashMap.newKeySet();
+    private final Set<String> entryDroppingIds = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger stalledSnapshotCount = new AtomicInteger();
     private final AtomicInteger refusedSnapshotCount = new AtomicInteger();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Map<List<String>, Connection> voteConnections = new ConcurrentHashMap<>();
@@ -210,6 +214,20 @@ final class TestGroup implements AutoCloseable {
         snapshotBlockedIds.add(target);
     }
 
+    /** A snapshot for {@code target} gets no reply, and neither does any later call on its connection. */
+    void stallSnapshots(String target) {
+        snapshotStalledIds.add(target);
+    }
+
+    int getStalledSnapshotCount() {
+        return stalledSnapshotCount.get();
+    }
+
+    /** Discards the appends of {@code source} that carry entries. Its heartbeats still arrive. */
+    void dropEntriesFrom(String source) {
+        entryDroppingIds.add(source);
+    }
+
     int getRefusedSnapshotCount() {
         return refusedSnapshotCount.get();
     }
@@ -315,13 +333,30 @@ final class TestGroup implements AutoCloseable {
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
             List<String> direction = List.of(getCallerId(call), targetId);
             var connection = new Connection(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR), targetId);
+            if (call.getMethodDescriptor().getBareMethodName().equals("installSnapshot")
+                    && snapshotStalledIds.contains(targetId)) {
+                droppedConnections.add(connection);
+                stalledSnapshotCount.incrementAndGet();
+            }
             if (droppedConnections.contains(connection)) {
                 return new ServerCall.Listener<>() {};
             }
             if (call.getMethodDescriptor().getBareMethodName().equals("requestVote")) {
                 voteConnections.put(direction, connection);
             }
-            return new RequestFilter(request -> findRefusal(request, direction)).interceptCall(call, headers, next);
+            var filter = new RequestFilter(request -> findRefusal(request, direction));
+            return new SimpleForwardingServerCallListener<>(filter.interceptCall(call, headers, next)) {
+                @Override
+                public void onMessage(Q request) {
+                    boolean hasEntries =
+                            request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0;
+                    if (hasEntries && entryDroppingIds.contains(direction.get(0))) {
+                        call.request(1);
+                    } else {
+                        super.onMessage(request);
+                    }
+                }
+            };
         }
 
         private Optional<String> findRefusal(Object request, List<String> direction) {
