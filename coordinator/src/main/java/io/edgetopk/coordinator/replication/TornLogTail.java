@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -31,15 +32,18 @@ final class TornLogTail {
     private static final int SECTOR_BYTES = 512;
 
     private static final String OPEN_PREFIX = "log_inprogress_";
+    private static final Pattern CLOSED_SEGMENT = Pattern.compile("log_\\d+-(\\d+)");
     private static final Logger LOG = LoggerFactory.getLogger(TornLogTail.class);
 
     private TornLogTail() {}
 
     static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
             throws IOException {
+        long endIndex = -1;
         try (var files = Files.walk(raftDirectory)) {
             for (Path segment : files.filter(TornLogTail::isOpenSegment).toList()) {
                 long nextIndex = truncateSegment(segment, maxEntrySize, committedIndex);
+                endIndex = Math.max(endIndex, nextIndex - 1);
                 // Ratis would keep the segment, and could never append after the gap.
                 if (nextIndex <= findSnapshotIndex(segment.resolveSibling("../sm"))) {
                     LOG.warn("Deleting {}, which ends before the snapshot", segment);
@@ -48,6 +52,26 @@ final class TornLogTail {
                 }
             }
         }
+        // An open segment can also be empty or missing.
+        try (var files = Files.walk(raftDirectory)) {
+            endIndex = Math.max(
+                    endIndex, files.mapToLong(TornLogTail::parseEndIndex).max().orElse(-1));
+        }
+        if (endIndex < committedIndex) {
+            throw new IOException("the Raft log in " + raftDirectory + " is damaged: it ends at index=" + endIndex
+                    + ", and had committed index=" + committedIndex);
+        }
+    }
+
+    /** Returns the last index of a closed segment or a snapshot, or -1 for any other file. */
+    private static long parseEndIndex(Path file) {
+        String name = file.toFile().getName();
+        Matcher segment = CLOSED_SEGMENT.matcher(name);
+        if (segment.matches()) {
+            return Long.parseLong(segment.group(1));
+        }
+        Matcher snapshot = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(name);
+        return snapshot.matches() ? Long.parseLong(snapshot.group(2)) : -1;
     }
 
     private static long findSnapshotIndex(Path snapshotDirectory) throws IOException {
@@ -55,12 +79,7 @@ final class TornLogTail {
             return -1;
         }
         try (var files = Files.list(snapshotDirectory)) {
-            return files.map(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(
-                            file.toFile().getName()))
-                    .filter(Matcher::matches)
-                    .mapToLong(name -> Long.parseLong(name.group(2)))
-                    .max()
-                    .orElse(-1);
+            return files.mapToLong(TornLogTail::parseEndIndex).max().orElse(-1);
         }
     }
 

@@ -91,6 +91,20 @@ class TornLogTailTest {
         assertThat(segment).hasBinaryContent(damaged);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyOrDeletedSegmentWithCommittedEntriesFailsTheStart(boolean isDeleted) throws IOException {
+        if (isDeleted) {
+            Files.delete(segment);
+        } else {
+            Files.write(segment, new byte[0]);
+        }
+
+        assertThatThrownBy(() -> group.startReplica("a"))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("is damaged");
+    }
+
     /** Opening it again would fail here, as it does in a process without a free descriptor. */
     @Test
     void commitMarkIsWrittenWithoutOpeningItsFile(@TempDir Path directory) throws IOException {
