@@ -75,6 +75,7 @@ final class ScenarioInterpreter {
                 new TreeMap<>(cluster.coordinator.getRetirementTimesMs(subject))
                         .forEach((id, timeMs) ->
                                 output.add(id + " at " + (timeMs - TestCluster.START_EPOCH_MS) / 1000 + " s"));
+            case "skip-merges" -> site.unmergedRankingNames.addAll(arguments);
             case "lose-merges" -> site.mergedSites.clear();
             case "register-merge", "confirm-merge" -> {
                 Message.MergeReply reply = cluster.askForMerge(

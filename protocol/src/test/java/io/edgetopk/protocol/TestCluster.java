@@ -346,7 +346,8 @@ final class TestCluster {
         assertThat(answer.version()).isGreaterThan(previous == null ? 0 : previous.version());
         List<MapCut> cuts = answer.sites().stream()
                 .map(site -> sites.stream()
-                        .filter(process -> process.id.equals(site.id()))
+                        .filter(process ->
+                                process.id.equals(site.id()) || site.id().equals("log-%016x".formatted(process.logId)))
                         .flatMap(process -> process.recount(site).stream())
                         .findFirst()
                         .orElseThrow())

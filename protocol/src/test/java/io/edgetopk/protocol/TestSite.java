@@ -61,6 +61,9 @@ final class TestSite implements SiteLog, JournalStore {
     /** The stopped sites whose events this one counts too. */
     final List<TestSite> mergedSites = new ArrayList<>();
 
+    /** The rankings that lack the logs of {@link #mergedSites}. */
+    final List<String> unmergedRankingNames = new ArrayList<>();
+
     private final LongSupplier clusterEpochMs;
     private final List<Events> events = new ArrayList<>();
     private final Map<Integer, Adoption> adoptions =
@@ -212,9 +215,9 @@ final class TestSite implements SiteLog, JournalStore {
             return createFilteredCut(adoption);
         }
         Map<Key, Long> counts = countEvents(events, adoption);
-        mergedSites.forEach(merged -> merged.sealedEvents.put(merged.getWatermark(), List.copyOf(merged.events)));
-        mergedSites.forEach(
-                merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
+        List<TestSite> sources = unmergedRankingNames.contains(ranking.name()) ? List.of() : mergedSites;
+        sources.forEach(merged -> merged.sealedEvents.put(merged.getWatermark(), List.copyOf(merged.events)));
+        sources.forEach(merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
         Window window = ranking.definition().window();
         long windowEndMs = events.stream()
                 .filter(added -> !window.isAllTime() && added.watermark() >= adoption.first())
@@ -223,7 +226,7 @@ final class TestSite implements SiteLog, JournalStore {
         long progress = getWatermark()
                 - adoption.first()
                 + 1
-                + mergedSites.stream().mapToLong(TestSite::getWatermark).sum();
+                + sources.stream().mapToLong(TestSite::getWatermark).sum();
         return new MapCut(
                 counts,
                 new Coverage(
@@ -235,7 +238,7 @@ final class TestSite implements SiteLog, JournalStore {
                         isAtTotalLimit,
                         adoption.windowStartMs(),
                         windowEndMs,
-                        mergedSites.stream()
+                        sources.stream()
                                 .map(merged -> new Coverage.MergedLog(merged.logId, 1, merged.getWatermark()))
                                 .toList()),
                 null);

@@ -9,6 +9,7 @@ import java.util.SortedMap;
  *
  * @param revision increases with each change of this record
  * @param registeredAtMs the cluster's time of the first revision, after which the log has no event
+ * @param receiverLabels those of the receiver at the registration, which select the rankings that the merge moves
  */
 public record RegisteredMerge(
         int revision,
@@ -17,6 +18,7 @@ public record RegisteredMerge(
         int generation,
         SortedMap<String, String> labels,
         String receiverId,
+        SortedMap<String, String> receiverLabels,
         LogSummary log) {
     public void write(BitWriter writer) {
         writer.writeUnsigned(revision);
@@ -25,6 +27,7 @@ public record RegisteredMerge(
         writer.writeUnsigned(generation);
         Labels.writeLabels(writer, labels);
         writer.writeString(receiverId);
+        Labels.writeLabels(writer, receiverLabels);
         log.write(writer);
     }
 
@@ -36,6 +39,7 @@ public record RegisteredMerge(
                 reader.readInt("generation"),
                 Labels.readLabels(reader),
                 reader.readString(),
+                Labels.readLabels(reader),
                 LogSummary.read(reader));
     }
 }

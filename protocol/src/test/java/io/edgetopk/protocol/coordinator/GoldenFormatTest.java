@@ -129,7 +129,8 @@ class GoldenFormatTest {
     private static RankingCatalog createCatalog(int version) {
         if (version > 3) {
             return createCatalog(3)
-                    .withMerges(List.of(new RegisteredMerge(1, 1_800_000_000_000L, "s3", 2, LABELS, "s1", MERGED_LOG)));
+                    .withMerges(List.of(
+                            new RegisteredMerge(1, 1_800_000_000_000L, "s3", 2, LABELS, "s1", LABELS, MERGED_LOG)));
         }
         return version > 2
                 ? CATALOG.withRanking(

@@ -12,9 +12,12 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -52,7 +55,7 @@ public final class MergeRegistry {
     public MergeReply answerRequest(SiteRecord receiver, MergeRequest request) {
         MergeSource source = request.source();
         if (request.isCommitted()) {
-            return isCounted(source.log(), receiver)
+            return isCounted(source.log(), receiver, receiver.getLabels())
                     ? new MergeReply(request.id(), Outcome.COMPLETED, "")
                     : new MergeReply(
                             request.id(),
@@ -61,15 +64,16 @@ public final class MergeRegistry {
         }
         SiteRecord site = findSite(source.log().logId());
         if (site == null) {
-            return new MergeReply(
-                    request.id(),
-                    Outcome.REFUSED,
-                    "no site is registered with the log of the directory, as after a reset or a rebuild:"
-                            + " start a site on it once, and stop that again");
+            String refusal = findUnregisteredLogRefusal(source.log().logId());
+            if (refusal != null) {
+                return new MergeReply(request.id(), Outcome.REFUSED, refusal);
+            }
+            site = new SiteRecord(formatSiteId(source.log().logId()));
         }
-        RegisteredMerge registered = getMerges().get(site.logId);
+        RegisteredMerge registered = getMerges().get(source.log().logId());
         if (registered != null
                 && registered.receiverId().equals(receiver.id)
+                && registered.receiverLabels().equals(receiver.getLabels())
                 && registered.log().equals(source.log())) {
             return new MergeReply(request.id(), Outcome.COMPLETED, "");
         } else if (site.reachable) {
@@ -91,8 +95,38 @@ public final class MergeRegistry {
     /** Does nothing if an earlier update has made the request invalid. */
     void register(SiteRecord receiver, MergeSource source) {
         if (answerRequest(receiver, new MergeRequest(0, source, false)).outcome() == Outcome.UNREGISTERED) {
-            putMerge(Objects.requireNonNull(findSite(source.log().logId())), receiver.id, source.log());
+            SiteRecord site = findSite(source.log().logId());
+            putMerge(site == null ? registerLog(source.log()) : site, receiver.id, receiver.getLabels(), source.log());
         }
+    }
+
+    /** Adds a site for a log that a reset or a rebuild has unregistered, so that a listed watermark covers its events. */
+    private SiteRecord registerLog(LogSummary log) {
+        SiteRecord site = sites.register(formatSiteId(log.logId()));
+        SortedMap<String, String> labels = new TreeMap<>();
+        rankings.catalog.allEntries().stream()
+                .filter(entry -> log.rankings().containsKey(entry.getCountsId()))
+                .forEach(entry -> labels.putAll(entry.definition().siteLabels()));
+        sites.setLogId(site, log.logId());
+        sites.setStatus(site, site.status.withLabels(labels), true);
+        return site;
+    }
+
+    private static String formatSiteId(long logId) {
+        return "log-" + HexFormat.of().toHexDigits(logId);
+    }
+
+    private @Nullable String findUnregisteredLogRefusal(long logId) {
+        for (SiteRecord site : sites.getAll()) {
+            if (site.logId == 0 && !site.isRetired()) {
+                return "the directory may be that of site " + site.id
+                        + ", which has not connected since its reset or the rebuild: start or retire that site first";
+            }
+        }
+        String siteId = formatSiteId(logId);
+        return logId == 0 || sites.size() >= SiteRegistry.MAX_SITES || sites.find(siteId) != null
+                ? "no site is registered with the log of the directory, and site " + siteId + " cannot be added"
+                : null;
     }
 
     /** Takes the merges that a site has saved and a rebuilt cluster lacks. */
@@ -112,9 +146,10 @@ public final class MergeRegistry {
 
     /**
      * Registers the merges that only certificates state, which a site of release 0.3 has received. Retires each site
-     * that all rankings count through a receiver, so that no period closes without it.
+     * that all rankings count through a receiver, so that no period closes without it. Returns true if it has retired one.
      */
-    void reconcile() {
+    boolean reconcile(boolean wasRosterIncomplete) {
+        boolean hasRetired = false;
         needsReconciliation = false;
         List<MergedSites.Merge> counted = new ArrayList<>();
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
@@ -128,10 +163,13 @@ public final class MergeRegistry {
         }
         for (MergedSites.Merge merge : counted) {
             SiteRecord site = merge.merged().site;
-            LogSummary log = Objects.requireNonNull(getMerges().get(site.logId)).log();
-            if (!site.isRetired() && isCounted(log, merge.receiver().site)) {
-                retireSite(site);
+            RegisteredMerge registered = Objects.requireNonNull(getMerges().get(site.logId));
+            if (!site.isRetired() && isCounted(registered.log(), merge.receiver().site, registered.receiverLabels())) {
+                hasRetired |= retireSite(site);
             }
+        }
+        if (wasRosterIncomplete && sites.getAwaitedIds().isEmpty()) {
+            findUnrestoredSites().forEach(site -> site.generation++);
         }
         for (RegisteredMerge merge : List.copyOf(getMerges().values())) {
             SiteRecord site = sites.find(merge.siteId());
@@ -139,18 +177,39 @@ public final class MergeRegistry {
                 continue;
             }
             if (site.generation != merge.generation()) {
-                putMerge(site, merge.receiverId(), merge.log());
+                putMerge(site, merge.receiverId(), merge.receiverLabels(), merge.log());
             }
             if (!site.isRetired() && areRankingsDeleted(merge.log())) {
-                retireSite(site);
+                hasRetired |= retireSite(site);
             }
         }
+        return hasRetired;
     }
 
-    private void retireSite(SiteRecord site) {
+    /** Returns the merged sites whose watermarks a rebuild has lowered, because no receiver reports them in a ranking that they had. */
+    private Set<SiteRecord> findUnrestoredSites() {
+        Set<SiteRecord> unrestored = new HashSet<>();
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            Collection<RankedSite> rankedSites = rankings.get(entry.id()).sites.values();
+            Set<String> countedIds = MergedSites.find(rankedSites).merges().keySet();
+            for (RankedSite ranked : rankedSites) {
+                RegisteredMerge merge = getMerges().get(ranked.site.logId);
+                if (merge != null
+                        && merge.log().rankings().containsKey(entry.getCountsId())
+                        && ranked.certificate.watermark() < merge.log().watermark()
+                        && !countedIds.contains(ranked.getId())) {
+                    unrestored.add(ranked.site);
+                }
+            }
+        }
+        return unrestored;
+    }
+
+    private boolean retireSite(SiteRecord site) {
         if (sites.retire(site) == null) {
             rankings.invalidateAll();
         }
+        return site.isRetired();
     }
 
     /** A rebuilt cluster can learn of more rankings while it awaits a site. */
@@ -185,11 +244,12 @@ public final class MergeRegistry {
             putMerge(
                     merge.merged().site,
                     registered == null ? merge.receiver().getId() : registered.receiverId(),
+                    registered == null ? merge.receiver().site.getLabels() : registered.receiverLabels(),
                     new LogSummary(merge.log().logId(), merge.log().watermark(), extended));
         }
     }
 
-    private void putMerge(SiteRecord site, String receiverId, LogSummary log) {
+    private void putMerge(SiteRecord site, String receiverId, Map<String, String> receiverLabels, LogSummary log) {
         RegisteredMerge previous = getMerges().get(log.logId());
         site.wireVersion = Math.max(site.wireVersion, MIN_WIRE_VERSION);
         rankings.catalog = rankings.catalog.withMerges(List.of(new RegisteredMerge(
@@ -199,12 +259,13 @@ public final class MergeRegistry {
                 site.generation,
                 new TreeMap<>(site.getLabels()),
                 receiverId,
+                new TreeMap<>(receiverLabels),
                 log)));
     }
 
     private @Nullable String findRefusal(SiteRecord site, SiteRecord receiver, MergeSource source) {
-        RegisteredMerge registered = getMerges().get(site.logId);
-        String previousId = registered == null ? source.markedReceiverId() : registered.receiverId();
+        RegisteredMerge registered = getMerges().get(source.log().logId());
+        String previousId = registered == null ? findUnregisteredReceiverId(source) : registered.receiverId();
         if (!source.mayContainHistory(site.certifiedIncarnationId, site.certifiedWatermark)
                 || (registered != null
                         && source.log().watermark() < registered.log().watermark())) {
@@ -212,13 +273,25 @@ public final class MergeRegistry {
                     + " has reported: merge its final directory, not a backup or a fork";
         } else if (!previousId.isEmpty() && !previousId.equals(receiver.id) && !mayReplace(previousId, receiver)) {
             return "site " + site.id + " is merged into site " + previousId + ", so its events would count twice:"
-                    + " merge it into that site again, or retire and reset that site first";
+                    + " merge it into that site again, or reset and then retire that site first";
         }
         var writer = new BitWriter();
         getMerges().values().forEach(merge -> merge.write(writer));
         return registered == null && writer.getByteCount() > MAX_BYTES
                 ? "the cluster's registered merges have reached their limit of " + MAX_BYTES + " bytes"
                 : null;
+    }
+
+    /** Returns the site that reports the log of {@code source}, or else the one that its marker names, or an empty id. */
+    private String findUnregisteredReceiverId(MergeSource source) {
+        return rankings.getAll().stream()
+                .flatMap(ranking -> ranking.sites.values().stream())
+                .filter(ranked -> !isMerged(ranked.site.logId))
+                .filter(ranked -> ranked.certificate.coverage().mergedLogs().stream()
+                        .anyMatch(log -> log.logId() == source.log().logId()))
+                .map(RankedSite::getId)
+                .min(String::compareTo)
+                .orElse(source.markedReceiverId());
     }
 
     /** Returns true if an operator has given up the log of {@code previousId}, or {@code receiver} counts that log. */
@@ -233,10 +306,11 @@ public final class MergeRegistry {
                 : holders.contains(receiver);
     }
 
-    /** Returns true if {@code receiver} has reported {@code log} in each ranking to which it can add it. */
-    private boolean isCounted(LogSummary log, SiteRecord receiver) {
+    /** Returns true if {@code receiver} has reported {@code log} in each ranking to which it can add it, and that selects {@code labels}. */
+    private boolean isCounted(LogSummary log, SiteRecord receiver, Map<String, String> labels) {
         return rankings.catalog.entries().stream()
                 .filter(entry -> log.rankings().containsKey(entry.getCountsId()))
+                .filter(entry -> entry.definition().selectsSite(labels))
                 .map(entry -> rankings.get(entry.id()))
                 .filter(ranking -> ranking.selectsSite(receiver))
                 .map(ranking -> ranking.getSite(receiver.id).certificate.coverage())

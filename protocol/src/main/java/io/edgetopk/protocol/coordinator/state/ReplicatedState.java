@@ -109,8 +109,9 @@ public final class ReplicatedState {
         Set<String> outdatedSites = new LinkedHashSet<>();
         String error = null;
         boolean mayDefer = true;
+        boolean wasRosterIncomplete = !sites.getAwaitedIds().isEmpty();
         merges.needsReconciliation |=
-                !rankings.catalog.merges().isEmpty() && !sites.getAwaitedIds().isEmpty();
+                wasRosterIncomplete && !rankings.catalog.merges().isEmpty();
         List<Integer> scheduledIds = List.of();
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
@@ -135,7 +136,8 @@ public final class ReplicatedState {
         if (featureLevel > 3) {
             clock.advance(stamp);
             if (merges.needsReconciliation) {
-                merges.reconcile();
+                // The leader schedules no verification for a ranking that only the retired site reported.
+                mayDefer &= !merges.reconcile(wasRosterIncomplete);
             }
             mayDefer &= !expireUnreportedWindows();
             recordRetirements();
@@ -220,10 +222,13 @@ public final class ReplicatedState {
 
     /** Any two majorities share a site, which has saved an era above that of the earlier rebuild's versions. */
     private boolean hasEraQuorum() {
-        long reportedCount = sites.getAll().stream()
+        List<SiteRecord> unmergedSites = sites.getAll().stream()
+                .filter(site -> !merges.isMerged(site.logId))
+                .toList();
+        long reportedCount = unmergedSites.stream()
                 .filter(site -> site.certifiedIncarnationId != 0)
                 .count();
-        return reportedCount > (featureLevel > 3 ? sites.size() / 2 : 0);
+        return reportedCount > (featureLevel > 3 ? unmergedSites.size() / 2 : 0);
     }
 
     private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
