@@ -8,6 +8,6 @@
 
 **Fix.** When the roster is complete, a merged site starts a generation if a ranking that it had does not count it.
 
-**Cost.** Each rebuild does so again. That ranking lacks the events until the directory is merged again, once its receiver has the labels.
+**Cost.** Each rebuild does so again. That ranking lacks the events, as it does those of any retired site after a rebuild.
 
 **Test.** The scenario `unmoved-ranking-in-rebuild`.
