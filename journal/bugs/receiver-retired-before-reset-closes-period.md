@@ -8,4 +8,4 @@
 
 **Fix.** Both give the other order, with which the tester's final answer had the events. Retiring first still closes the period, and names both sites in `excluded_sites`.
 
-**Test.** The scenario `lost-receiver-is-replaced`.
+**Test.** The scenario `lost-receiver-is-replaced`. The other order is open, as the known-bug case `retired-receiver-closes-period-without-merged-site`.
