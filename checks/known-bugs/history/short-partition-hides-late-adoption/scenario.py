@@ -1,90 +1,34 @@
 """A site that is unreachable during `rankings create` receives the catalog soon after, and its gap is not flagged."""
 import os
-import socket
-import threading
 import time
 
-from cluster import create_zone_id, run_scenario, send_request, sleep_until, wait_until
+from cluster import create_zone_id, run_scenario
+from late_adoption import check_late_events
+from proxy import send_first_report, start_cluster_with_proxy, wait_until_unreachable
 
 # With SLOW_LINK=1, s2 has --link-kbit 8, the catalog has 8 more rankings, and the delay is 4 s instead of 1.5 s.
 IS_SLOW_LINK = bool(os.environ.get("SLOW_LINK"))
 
 
-class Proxy:
-    """Forwards TCP, and buffers all bytes while `is_open` is clear."""
-
-    def __init__(self, listen_port, target_port):
-        self.is_open = threading.Event()
-        self.is_open.set()
-        self.target_port = target_port
-        self.listener = socket.create_server(("127.0.0.1", listen_port))
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self):
-        while True:
-            client, _ = self.listener.accept()
-            try:
-                server = socket.create_connection(("127.0.0.1", self.target_port))
-            except OSError:
-                client.close()
-                continue
-            for pair in [(client, server), (server, client)]:
-                threading.Thread(target=self.forward_bytes, args=pair, daemon=True).start()
-
-    def forward_bytes(self, source, target):
-        try:
-            while data := source.recv(65536):
-                self.is_open.wait()
-                target.sendall(data)
-            target.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-
-def is_reachable(cluster, site_id):
-    return next(site["reachable"] for site in cluster.read_json("/v1/topk")["sites"] if site["id"] == site_id)
-
-
 def check_final_answer(cluster, is_control):
     if IS_SLOW_LINK:
         cluster.extra_arguments["s2"] = ["--link-kbit", "8"]
-    cluster.start_all()
-    proxy_port = cluster.base_port + 3
-    proxy = Proxy(proxy_port, cluster.base_port + 1)
-    cluster.stop_node("s2")
-    cluster.start_node("s2", [f"127.0.0.1:{proxy_port}"])
-    cluster.wait_until_ready("s2")
+    proxy = start_cluster_with_proxy(cluster)
     for index in range(8 if IS_SLOW_LINK else 0):
         cluster.send_admin_request("PUT", f"/rankings/daily{index}", {"window": "day", "time_zone": "Europe/Berlin", "k": index + 1})
-    cluster.send_records("s2", [{"key": "/earlier"}])
-    wait_until(lambda: cluster.read_json("/v1/topk")["total"] == 1, "a report through the proxy")
+    send_first_report(cluster)
     time.sleep(6)
 
     boundary_s = int(time.time()) + 22
     if not is_control:
         proxy.is_open.clear()
-        wait_until(lambda: not is_reachable(cluster, "s2"), "s2 to be unreachable")
+        wait_until_unreachable(cluster)
     start_s = time.monotonic()
     cluster.send_admin_request("PUT", "/rankings/hourly", {"window": "hour", "time_zone": create_zone_id(boundary_s), "grace": "0s"})
     created_s = time.monotonic()
     delay_s = float(os.environ.get("DELAY_S", 4 if IS_SLOW_LINK else 1.5))
     time.sleep(max(0, start_s + delay_s - 0.3 - time.monotonic()))
-    cluster.send_records("s2", [{"key": "/hot"}] * 1000)
-    acknowledged_after_s = time.monotonic() - created_s
-    proxy.is_open.set()
-    cluster.send_records("s1", [{"key": "/cold"}] * 10)
-
-    sleep_until(boundary_s)
-
-    def read_final_answer():
-        status, body = send_request(cluster.base_port, "GET", "/v1/rankings/hourly/history?period=last")
-        return body if status == 200 and body["final"] else None
-
-    answer = wait_until(read_final_answer, "the final answer")
-    counts = {entry["key"]: entry["count_min"] for entry in answer["ranking"]}
-    return (counts == {"/hot": 1000, "/cold": 10} or answer["status"] != "live",
-            f"expected /hot=1000 (acknowledged {acknowledged_after_s:.1f} s after the creation returned) and /cold=10, or a flag;"
-            f" actual {counts} with final=true status={answer['status']}")
+    return check_late_events(cluster, proxy, created_s, boundary_s)
 
 
 run_scenario(check_final_answer, coordinator_count=1, site_count=2)
