@@ -1,11 +1,15 @@
-# Of two concurrent changes of a ranking, one is lost (open)
+# Of two concurrent changes of a ranking, one was lost
 
 **Found by** a model testing the fix for omitted settings.
 
-**How it shows.** `PUT {"k": 500}` and `PUT {"grace": "30m"}` at the same time both get 200, and only one applies.
+**How it showed.** `PUT {"k": 500}` and `PUT {"grace": "30m"}` at the same time both got 200, and only one applied.
 
-**Cause.** The replica fills in the omitted settings before it submits the command.
+**Cause.** The replica filled in the omitted settings before it submitted the command, from a state that lacked the other change.
 
-**Not attempted yet.** The command should name the settings that it changes, which is a change of its format. Before that fix every omitted setting was reset, which was worse.
+**Fix.** From version 4 on the command has `OmittedSettings`, and the state machine resolves them. During a rolling upgrade the replica still does.
 
-**Test**, expected to fail: `operator/concurrent-ranking-changes-lose-an-update`.
+**Rejected.** A compare-and-set on the catalog's version needs a retry loop, and every period's start would make it fail.
+
+**Cost.** Four bits in the command.
+
+**Test.** `AdminApiTest.omittedSettingsKeepTheValuesOfAConcurrentChange`.

@@ -10,6 +10,7 @@ import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.http.AccessScope;
@@ -116,12 +117,7 @@ final class AdminApi {
         RankingDefinition requested = parseDefinition(fields);
         return runOperation(
                         request,
-                        () -> {
-                            RankingDefinition definition =
-                                    RankingChanges.resolveDefinition(appliedState.get(), name, requested, fields);
-                            return submitCatalogChange(
-                                    Commands.putRanking(name, definition), definition.getMinFormatVersion());
-                        },
+                        () -> submitDefinition(name, requested, OmittedSettings.fromFields(fields)),
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
@@ -132,6 +128,16 @@ final class AdminApi {
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
                                         + requested.siteLabels() + " yet")
                                 : response));
+    }
+
+    /** From feature level 4 on, the state machine resolves the omitted settings, so a concurrent change is kept. */
+    private CompletableFuture<CommitResult> submitDefinition(
+            String name, RankingDefinition requested, OmittedSettings omitted) {
+        AppliedState state = appliedState.get();
+        RankingDefinition resolved = RankingChanges.resolveDefinition(state, name, requested, omitted);
+        return state.featureLevel() > 3
+                ? replica.submitCommand(Commands.putRanking(name, requested, omitted))
+                : submitCatalogChange(Commands.putRanking(name, resolved), resolved.getMinFormatVersion());
     }
 
     /** The command is committed, so an election or one slow commit must not make its outcome unknown. */

@@ -1,10 +1,10 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.transport.http.HttpException;
 import java.time.Instant;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a request to define a ranking means if that ranking exists. */
@@ -15,34 +15,23 @@ final class RankingChanges {
     private RankingChanges() {}
 
     /**
-     * Returns {@code requested}, with the existing ranking's zone rules, and its value of each setting that {@code fields}
-     * omit. Throws {@link HttpException} if a longer grace is too late for a period that has no final answer.
+     * Returns {@code requested}, with the existing ranking's value of each {@code omitted} setting.
+     * Throws {@link HttpException} if a longer grace is too late for a period that has no final answer.
      */
     static RankingDefinition resolveDefinition(
-            AppliedState state, String name, RankingDefinition requested, Map<String, ?> fields) {
+            AppliedState state, String name, RankingDefinition requested, OmittedSettings omitted) {
         PublishedRanking ranking = state.rankings().get(name);
         if (ranking == null || !ranking.view().definition().countsSameEvents(requested)) {
             return requested;
         }
         RankingDefinition existing = ranking.view().definition();
-        Window window = requested.window();
-        if (window instanceof Window.Calendar next && existing.window() instanceof Window.Calendar previous) {
-            long graceMs = fields.get("grace") == null ? previous.graceMs() : next.graceMs();
-            if (graceMs > previous.graceMs()) {
-                checkGraceHasNotEnded(state, state.closings().get(name));
-            }
-            window = new Window.Calendar(
-                    next.period(),
-                    next.zoneId(),
-                    (previous.zoneRules() == null ? next : previous).zoneRules(),
-                    graceMs);
+        RankingDefinition resolved = omitted.resolveDefinition(requested, existing);
+        if (resolved.window() instanceof Window.Calendar next
+                && existing.window() instanceof Window.Calendar previous
+                && next.graceMs() > previous.graceMs()) {
+            checkGraceHasNotEnded(state, state.closings().get(name));
         }
-        return new RankingDefinition(
-                requested.projection(),
-                window,
-                (fields.get("k") == null ? existing : requested).k(),
-                (fields.get("exact_counts") == null ? existing : requested).exactCounts(),
-                requested.siteLabels());
+        return resolved;
     }
 
     private static void checkGraceHasNotEnded(AppliedState state, @Nullable ClosingPeriod closing) {

@@ -58,6 +58,28 @@ class AdminApiTest {
         }
     }
 
+    /** The API's state lacks the ranking, as it lacks any change that is committed after its barrier. */
+    @Test
+    void omittedSettingsKeepTheValuesOfAConcurrentChange(@TempDir Path directory) throws Exception {
+        var states = new StateSequence();
+        states.featureLevel = 4;
+        states.applyEntry(0);
+        try (var cluster = new TestCoordinators(directory, "c1");
+                var loops = new EventLoops("test", 1)) {
+            cluster.sendPost("c1", "/v1/admin/init", "");
+            cluster.sendCommand(
+                    "c1",
+                    "PUT",
+                    "/v1/admin/rankings/daily",
+                    "{\"window\":\"day\",\"grace\":\"30m\",\"exact_counts\":true}");
+
+            sendPut(startApi(cluster, loops, new Router(), states), "daily", "{\"window\":\"day\",\"k\":50}");
+
+            assertThat(cluster.sendGet("c1", "/v1/rankings").body())
+                    .contains("\"k\":50,\"exact_counts\":true", "\"grace\":\"30m\"");
+        }
+    }
+
     @Test
     void refusesALongerGraceWhileAPeriodIsDue(@TempDir Path directory) throws Exception {
         var states = new StateSequence();
@@ -142,15 +164,18 @@ class AdminApiTest {
             throws Exception {
         try (var cluster = new TestCoordinators(directory, "c1");
                 var loops = new EventLoops("test", 1)) {
-            String address = Addresses.format(startApi(cluster, loops, new Router(), states));
-            HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + "/v1/admin/rankings/" + name))
-                    .PUT(HttpRequest.BodyPublishers.ofString(body))
-                    .build();
-
-            return await().atMost(TestCoordinators.TIMEOUT)
-                    .until(
-                            () -> TestCoordinators.HTTP.send(request, HttpResponse.BodyHandlers.ofString()),
-                            latest -> latest.statusCode() != 503);
+            return sendPut(startApi(cluster, loops, new Router(), states), name, body);
         }
+    }
+
+    private static HttpResponse<String> sendPut(InetSocketAddress address, String name, String body) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + Addresses.format(address) + "/v1/admin/rankings/" + name))
+                .PUT(HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        return await().atMost(TestCoordinators.TIMEOUT)
+                .until(
+                        () -> TestCoordinators.HTTP.send(request, HttpResponse.BodyHandlers.ofString()),
+                        latest -> latest.statusCode() != 503);
     }
 }

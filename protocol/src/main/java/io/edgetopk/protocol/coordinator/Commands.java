@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
@@ -52,7 +53,13 @@ public final class Commands {
 
     /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. The cluster must be at the definition's format version. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
-        return CommandCodec.encode(new Command.PutRanking(name, definition), definition.getMinFormatVersion());
+        return CommandCodec.encode(
+                new Command.PutRanking(name, definition, OmittedSettings.NONE), definition.getMinFormatVersion());
+    }
+
+    /** The {@code omitted} settings keep the values that they have when the command is applied. Needs feature level 4. */
+    public static byte[] putRanking(String name, RankingDefinition definition, OmittedSettings omitted) {
+        return CommandCodec.encode(new Command.PutRanking(name, definition, omitted), 4);
     }
 
     /**

@@ -42,6 +42,7 @@ import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.MergeSource;
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
@@ -112,7 +113,10 @@ class GoldenFormatTest {
         for (Command command : List.of(
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), true, List.of(5), updates),
                 new Initialize(77, List.of("s1")),
-                new PutRanking("errors", DEFINITION),
+                new PutRanking(
+                        "errors",
+                        DEFINITION,
+                        version > 3 ? new OmittedSettings(true, false, false, true) : OmittedSettings.NONE),
                 new DeleteRanking("errors"))) {
             byte[] bytes = CommandCodec.encode(command, version);
             assertThat(CommandCodec.decode(bytes).command())

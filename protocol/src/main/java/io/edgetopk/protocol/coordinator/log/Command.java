@@ -5,6 +5,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.MergeSource;
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -22,8 +23,8 @@ public sealed interface Command {
 
     record Reset(String siteId) implements Command {}
 
-    /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. */
-    record PutRanking(String name, RankingDefinition definition) implements Command {}
+    /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. Before version 4, no setting is omitted. */
+    record PutRanking(String name, RankingDefinition definition, OmittedSettings omitted) implements Command {}
 
     record DeleteRanking(String name) implements Command {}
 

@@ -25,6 +25,7 @@ import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.CalendarCodec;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
+import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -87,6 +88,9 @@ public final class CommandCodec {
             writer.writeEnum(CommandType.PUT_RANKING);
             writer.writeString(put.name());
             put.definition().write(writer);
+            if (version > 3) {
+                put.omitted().write(writer);
+            }
         } else if (command instanceof DeleteRanking delete) {
             writer.writeEnum(CommandType.DELETE_RANKING);
             writer.writeString(delete.name());
@@ -121,7 +125,11 @@ public final class CommandCodec {
             case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString());
-            case PUT_RANKING -> new PutRanking(reader.readString(), RankingDefinition.read(reader));
+            case PUT_RANKING ->
+                new PutRanking(
+                        reader.readString(),
+                        RankingDefinition.read(reader),
+                        version > 3 ? OmittedSettings.read(reader) : OmittedSettings.NONE);
             case DELETE_RANKING -> new DeleteRanking(reader.readString());
             case SET_CLOSINGS -> {
                 var change = new SetClosings(reader.readInt("catalogVersion"), new TreeMap<>());

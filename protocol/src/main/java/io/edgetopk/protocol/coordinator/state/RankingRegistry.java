@@ -182,22 +182,23 @@ public final class RankingRegistry {
     String putRanking(PutRanking put, int versionEra, long createdAtMs, Collection<SiteRecord> sites) {
         RankingDefinition existing =
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
-        if (existing != null && !existing.countsSameEvents(put.definition())) {
+        RankingDefinition definition =
+                existing == null ? put.definition() : put.omitted().resolveDefinition(put.definition(), existing);
+        if (existing != null && !existing.countsSameEvents(definition)) {
             return "ranking " + put.name()
                     + " exists with another definition, of which only k, exact_counts and grace can change:"
                     + " delete it first, or choose another name";
         } else if (existing == null && catalog.listRankings().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
-        } else if (put.definition().window() instanceof Window.Calendar calendar
+        } else if (definition.window() instanceof Window.Calendar calendar
                 && catalog.findClosing(put.name())
                         .filter(closing -> !calendar.hasSamePeriod(closing.calendar(), closing.startMs())
                                 || !calendar.hasSamePeriod(closing.calendar(), createdAtMs))
                         .isPresent()) {
             return "ranking " + put.name() + " has counted an open period by other rules of time_zone="
                     + calendar.zoneId() + " than this coordinator has: delete it first";
-        } else if (!put.definition().equals(existing)) {
-            setCatalog(
-                    catalog.withRanking(getNextVersion(versionEra), put.name(), put.definition(), createdAtMs), sites);
+        } else if (!definition.equals(existing)) {
+            setCatalog(catalog.withRanking(getNextVersion(versionEra), put.name(), definition, createdAtMs), sites);
         }
         return null;
     }
