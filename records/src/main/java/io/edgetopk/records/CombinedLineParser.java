@@ -6,7 +6,6 @@ import static io.edgetopk.records.ByteArrays.findUnescapedQuote;
 import static io.edgetopk.records.ByteArrays.isAt;
 import static io.edgetopk.records.ByteArrays.skipDigits;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CombinedLineParser implements LineParser {
     private static final int TIME_FIELD_LENGTH = "[08/Jan/2027:10:00:10 +0000] ".length();
-    private static final int MIN_CLIENT_PORT = 1024;
-    private static final byte[] UNIX_SOCKET_PREFIX = "unix:".getBytes(StandardCharsets.US_ASCII);
+    private static final int MIN_CLIENT_PORT = 32768;
+    private static final int IPV6_GROUP_LENGTH = 4;
 
     private final ParsedRecord record;
     private final RequestFields fields;
@@ -107,7 +106,7 @@ final class CombinedLineParser implements LineParser {
         // Of two other addresses, either can be the client's, so both fields stay absent.
     }
 
-    /** Only a server has a port below {@link #MIN_CLIENT_PORT}. */
+    /** A port below {@link #MIN_CLIENT_PORT}, the start of Linux's ephemeral range, is taken for a server's. */
     private static boolean isPublicClientWithPort(byte[] line, int start, int end) {
         int addressEnd = IpAddresses.findAddressEnd(line, start, end);
         return addressEnd < end
@@ -120,11 +119,18 @@ final class CombinedLineParser implements LineParser {
         boolean isQuoted = columnEnd - columnStart >= 2 && line[columnStart] == '"';
         int start = isQuoted ? columnStart + 1 : columnStart;
         int end = find(line, start, isQuoted ? columnEnd - 1 : columnEnd, ',');
-        if (IpAddresses.isAddress(line, start, end)
-                || isHost(line, start, end)
-                || ByteArrays.startsWith(line, start, end, UNIX_SOCKET_PREFIX)) {
+        if (!hasFileNamePrefix(line, start, end)) {
             fields.setClient(line, start, end);
         }
+    }
+
+    /** A client can be any word, such as a hash or a masked IPv6 address, whose first group is too short for a prefix. */
+    private static boolean hasFileNamePrefix(byte[] line, int start, int end) {
+        int colon = find(line, start, end, ':');
+        return colon < end
+                && colon - start > IPV6_GROUP_LENGTH
+                && !isHost(line, start, end)
+                && (find(line, start, colon, '.') < colon || IpAddresses.isAddress(line, colon + 1, end));
     }
 
     private static boolean isDash(byte[] line, int start, int end) {

@@ -20,6 +20,7 @@ final class PatternLineParser implements LineParser {
 
     private final boolean hasQuotedRequest;
     private final boolean endsWithQuote;
+    private final boolean endsWithAddress;
 
     /** Null for a vendor's format, which escapes its delimiters. */
     private final @Nullable ColumnSearch search;
@@ -36,6 +37,9 @@ final class PatternLineParser implements LineParser {
         int requestColumn = pattern.variables().indexOf("request");
         hasQuotedRequest = requestColumn >= 0 && pattern.isQuoted(requestColumn);
         endsWithQuote = pattern.literals().get(columnCount).equals("\"");
+        endsWithAddress = type == FormatType.NGINX
+                && pattern.literals().get(columnCount).isEmpty()
+                && ColumnSyntax.forColumn(pattern, columnCount - 1) == ColumnSyntax.ADDRESS;
         columns = new AccessColumns(pattern.variables(), type, record, needsTime);
         delimiters = new ColumnDelimiters(pattern);
         search = type == FormatType.NGINX ? new ColumnSearch(pattern, delimiters, columns) : null;
@@ -73,6 +77,7 @@ final class PatternLineParser implements LineParser {
         if (rejection != null) {
             return rejection;
         }
+        removeAppendedFields(line);
         return hasPrefixInColumn(line) ? Rejection.LOG_FORMAT_MISMATCH : columns.fillRecord(line);
     }
 
@@ -90,7 +95,23 @@ final class PatternLineParser implements LineParser {
             int start = endsWithValue ? columns.getStart(columnCount - 1) : remainderStart - 1;
             return JoinedLines.hasQuotedRequest(line, start, end);
         }
-        return endsWithQuote && remainderStart < end && Character.isLetterOrDigit(line[remainderStart]);
+        return endsWithQuote
+                && remainderStart < end
+                && Character.isLetterOrDigit(line[remainderStart])
+                && delimiters.findFirstEnd(line, Math.max(0, columns.getColumnCount() - 2), remainderStart, end)
+                        != ColumnDelimiters.NOT_FOUND;
+    }
+
+    /** The last column extends to the end of the line, so it includes any fields that the format does not name. */
+    private void removeAppendedFields(byte[] line) {
+        if (endsWithAddress) {
+            int column = columns.getColumnCount() - 1;
+            int start = columns.getStart(column);
+            int space = ByteArrays.find(line, start, columns.getEnd(column), ' ');
+            if (IpAddresses.isAddress(line, start, space)) {
+                columns.setValue(column, start, space);
+            }
+        }
     }
 
     private boolean hasPrefixInColumn(byte[] line) {

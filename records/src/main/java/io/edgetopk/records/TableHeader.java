@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of CSV, quoted as in RFC 4180, or of TSV, which has no quotes. The first line names them. A later line is a
- * header too, as in concatenated files, if it has the key's column, and most of its values are names of columns.
+ * header too, as in concatenated files, if it has the key's column, and reorders, adds or omits columns without renaming any.
  */
 final class TableHeader {
     private final char separator;
@@ -103,8 +103,11 @@ final class TableHeader {
         long knownCount = Set.copyOf(candidateNames).stream()
                 .filter(name -> !name.isEmpty() && names.contains(name))
                 .count();
+        long nameCount =
+                names.stream().filter(name -> !name.isEmpty()).distinct().count();
         return candidate.equals(text)
                 || (knownCount >= 2
+                        && (knownCount == nameCount || knownCount == candidateNames.size())
                         && findError(candidate, candidateValues) == null
                         && 2 * knownCount > candidateNames.size()
                         && keyNames.stream().filter(names::contains).allMatch(candidateNames::contains));

@@ -60,6 +60,12 @@ class AccessFieldsTest {
             fd12::1 10.0.0.1                      | ABSENT
             203.0.113.5:40001 10.0.0.1            | 203.0.113.5
             203.0.113.5:443 10.0.0.1              | 10.0.0.1
+            203.0.113.5:8443 10.0.0.1             | 10.0.0.1
+            k3/Zq8+vT1mW0aXe                      | k3/Zq8+vT1mW0aXe
+            2001:db8:7::/48                       | 2001:db8:7::/48
+            2001:db8:xxxx::                       | 2001:db8:xxxx::
+            sha256:9f86d081                       | sha256:9f86d081
+            access_log:2001:db8::1                | ABSENT
             unix:                                 | unix:
             Jan  8 10:00:10 e local7.info n: ::1  | ::1
             Jan  8 10:00:10 e n 192.0.2.1         | ABSENT
@@ -115,6 +121,19 @@ class AccessFieldsTest {
     }
 
     @Test
+    void appendedFieldIsNoPartOfAFinalAddress() {
+        LogFormat format = createFormat("\"$request\" $remote_addr");
+        assertThat(readText(format, "\"GET /a HTTP/1.1\" 192.0.2.1 0.012", "key", "client"))
+                .containsExactly("/a;192.0.2.1");
+    }
+
+    @Test
+    void rowWithSomeColumnNamesIsNoHeader() {
+        String text = "time,type,query\n10:00,query,time\n10:01,query,news\n";
+        assertThat(readText("format=csv&key_field=query", text)).containsExactly("time", "news");
+    }
+
+    @Test
     void readsCloudFrontRealTimeAndStandardColumns() {
         String text = """
                 #Fields: timestamp cs-host cs-uri-stem cs-uri-query x-host-header
@@ -141,6 +160,13 @@ class AccessFieldsTest {
 
     private static void assertRejectedIfDoubled(LogFormat format, String line) {
         assertThat(readText(format, line + "\n" + line + line, "path")).containsExactly("/a", "JOINED_LINES");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"\"Mozilla/5.0\"\"", "\"curl\"rt=0.1"})
+    void textAfterTheLastQuoteIsNoSecondLine(String userAgent) {
+        assertThat(readText(createFormat("$request_uri \"$http_user_agent\""), "/a " + userAgent))
+                .containsExactly("/a");
     }
 
     @Test
