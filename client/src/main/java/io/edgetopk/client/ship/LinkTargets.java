@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The saved real paths of a {@link DirectoryLink}, one a line: the one that was followed last, and those that the link has
- * had since, which still have to be shipped. Thread-safe.
+ * had since, which still have to be shipped. One file is named by the site's URL, which is known during an outage. Its copy is
+ * named by the site's log id, which a change of the URL preserves. Thread-safe.
  */
 final class LinkTargets {
     private final DirectoryLink link;
     private final Path file;
     private final List<Path> pendingPaths = new ArrayList<>();
+    private @Nullable Path logFile;
     private @Nullable Path followedPath;
     private List<@Nullable Object> lastObservation = List.of();
 
@@ -72,6 +74,25 @@ final class LinkTargets {
             }
         }
         return result;
+    }
+
+    /** Continues from the path that was followed last for the log of {@code states}, under any URL. */
+    synchronized void mergeLogTargets(StateDirectory states) throws IOException {
+        Path newLogFile = states.resolveFollowFile(link.givenPath().toAbsolutePath(), ".target");
+        if (newLogFile.equals(logFile)) {
+            return;
+        }
+        logFile = newLogFile;
+        List<Path> urlPaths = listPaths();
+        List<Path> logPaths = Files.exists(newLogFile)
+                ? Files.readAllLines(newLogFile).stream().map(Path::of).toList()
+                : List.of();
+        if (!logPaths.equals(urlPaths)) {
+            pendingPaths.clear();
+            Stream.concat(logPaths.stream(), urlPaths.stream()).distinct().forEach(pendingPaths::add);
+            followedPath = pendingPaths.remove(0);
+            savePaths();
+        }
     }
 
     DirectoryLink getLink() {
@@ -129,9 +150,18 @@ final class LinkTargets {
     }
 
     private void savePaths() throws IOException {
-        String text = Stream.concat(Stream.ofNullable(followedPath), pendingPaths.stream())
+        byte[] bytes = listPaths().stream()
                 .map(Path::toString)
-                .collect(Collectors.joining("\n"));
-        StateFile.replaceAndSync(file, text.getBytes(UTF_8));
+                .collect(Collectors.joining("\n"))
+                .getBytes(UTF_8);
+        if (logFile != null) {
+            StateFile.replaceAndSync(logFile, bytes);
+        }
+        StateFile.replaceAndSync(file, bytes);
+    }
+
+    private List<Path> listPaths() {
+        return Stream.concat(Stream.ofNullable(followedPath), pendingPaths.stream())
+                .toList();
     }
 }

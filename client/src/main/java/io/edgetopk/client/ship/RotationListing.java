@@ -54,10 +54,7 @@ record RotationListing(
         Path target = findLinkTarget(path);
         var files = new ArrayList<>(listSiblings(path, sibling -> true));
         if (!Objects.equals(target.getParent(), path.toAbsolutePath().getParent())) {
-            files.addAll(listSiblings(
-                    target,
-                    sibling -> RotationNames.isRotationOf(target, sibling)
-                            || RotationNames.isUnsupportedArchiveOf(target, sibling)));
+            files.addAll(listSiblings(target, sibling -> RotationNames.isRotationOfLinkTarget(target, sibling)));
         }
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
@@ -68,7 +65,10 @@ record RotationListing(
             if (live != null && file.inode() == live.inode()) {
                 continue;
             }
-            Path livePath = RotationNames.isRotationOf(path, file.path()) ? path : target;
+            Path livePath = RotationNames.isRotationOf(path, file.path())
+                            || !RotationNames.isRotationOfLinkTarget(target, file.path())
+                    ? path
+                    : target;
             if (!RotationNames.isRotationOf(livePath, file.path())) {
                 others.add(file);
                 continue;
@@ -84,7 +84,8 @@ record RotationListing(
                 .collect(Collectors.toSet());
         List<FileStatus> unsupportedArchives = others.stream()
                 .filter(file -> RotationNames.isUnsupportedArchiveOf(path, file.path())
-                        || RotationNames.isUnsupportedArchiveOf(target, file.path()))
+                        || (RotationNames.isUnsupportedArchiveOf(target, file.path())
+                                && RotationNames.isRotationOfLinkTarget(target, file.path())))
                 .filter(file -> !readablePaths.contains(RotationNames.removeUnsupportedExtension(file.path())))
                 .toList();
         Set<String> archivedPaths = rotated.stream()
@@ -101,7 +102,7 @@ record RotationListing(
     }
 
     /** Returns the file that {@code path} links to, which can be absent. Without a link or a readable directory, that is {@code path}. */
-    private static Path findLinkTarget(Path path) throws IOException {
+    static Path findLinkTarget(Path path) throws IOException {
         Path target = path.toAbsolutePath();
         try {
             for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {

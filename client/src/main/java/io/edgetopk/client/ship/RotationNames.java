@@ -17,6 +17,7 @@ final class RotationNames {
 
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
+    private static final int MAX_TARGET_INDEX_LENGTH = 3;
 
     /**
      * The age that a name states: either an index, which grows with age, or a date, which grows with time.
@@ -38,6 +39,18 @@ final class RotationNames {
 
     static boolean isRotationOf(Path livePath, Path other) {
         return !getSuffix(livePath, other.toString()).isEmpty();
+    }
+
+    /**
+     * Returns whether {@code other}, in any compression, is a rotation of a link's {@code target}. The user has not
+     * named that directory, so {@code access_log_8080} and {@code worker-2} are taken for other logs.
+     */
+    static boolean isRotationOfLinkTarget(Path target, Path other) {
+        String name = removeUnsupportedExtension(other);
+        String suffix = getSuffix(target, name);
+        return !suffix.isEmpty()
+                && (!INDEX.matcher(suffix).matches()
+                        || (suffix.length() <= MAX_TARGET_INDEX_LENGTH && name.startsWith(target + ".")));
     }
 
     /** Returns whether {@code other} is a rotation of {@code livePath} in a compression that cannot be read. */

@@ -116,6 +116,7 @@ public final class Shipper {
             throw new NoSuchFileException(givenPath.toString());
         }
         var targets = new LinkTargets(new DirectoryLink(givenPath), factory);
+        targets.mergeLogTargets(states);
         Path previousPath = targets.getFollowedPath();
         if (!again
                 && previousPath != null
@@ -254,6 +255,7 @@ public final class Shipper {
             targets.saveFollowedPath(path);
         }
         StateDirectory states = factory.openStateDirectory();
+        targets.mergeLogTargets(states);
         var transition = new LinkTransition(this, factory, states, claimedPaths);
         transition.finishPreviousTargets(targets, path, isPreviousPathClaimed);
         List<FileCursor> otherCursors = transition.getCursors();
@@ -375,9 +377,15 @@ public final class Shipper {
             givenPathsByPath.putIfAbsent(path, givenPath);
         }
         Set<Path> paths = givenPathsByPath.keySet();
+        var targetsByPath = new LinkedHashMap<Path, Path>();
+        for (Path path : paths) {
+            targetsByPath.put(path, RotationListing.findLinkTarget(path));
+        }
         for (Path path : paths) {
             for (Path other : paths) {
-                if (RotationNames.isRotationOf(path, other)) {
+                if (RotationNames.isRotationOf(path, other)
+                        || RotationNames.isRotationOfLinkTarget(
+                                targetsByPath.getOrDefault(path, path), targetsByPath.getOrDefault(other, other))) {
                     throw new IOException("cannot follow both " + path + " and " + other
                             + ": the second has the name of a rotation of the first, and would count twice");
                 }

@@ -13,12 +13,20 @@ import org.jspecify.annotations.Nullable;
 final class UnsupportedArchives {
     private UnsupportedArchives() {}
 
-    /** Returns why following cannot continue, or null. */
-    static @Nullable String findError(List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher) {
+    /**
+     * Returns why following cannot continue, or null.
+     *
+     * @param wasCaughtUp whether the live file was read to its end just before, so that its truncation explains an archive
+     */
+    static @Nullable String findError(
+            List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher, boolean wasCaughtUp) {
         List<FileStatus> archives = new ArrayList<>(listing.unsupportedArchives());
         archives.removeIf(archive -> matcher.getIndex(archive) >= 0);
         archives.sort(Comparator.comparingLong(FileStatus::modifiedNs));
-        long unshippedSinceNs = Long.MAX_VALUE;
+        // Without a live cursor, any number of generations can have followed the last known one.
+        long unshippedSinceNs = cursors.stream().anyMatch(cursor -> cursor.kind() == Kind.LIVE)
+                ? Long.MAX_VALUE
+                : cursors.stream().mapToLong(FileCursor::modifiedNs).max().orElse(Long.MAX_VALUE);
         for (int index = 0; index < cursors.size() && !archives.isEmpty(); index++) {
             FileCursor cursor = cursors.get(index);
             FileStatus match = matcher.getMatch(index);
@@ -26,10 +34,15 @@ final class UnsupportedArchives {
             if (isLive ? matcher.canHaveNewGenerations() : match == null && cursor.hasRemainingContent()) {
                 unshippedSinceNs = Math.min(unshippedSinceNs, cursor.modifiedNs());
             }
-            boolean isShipped = match == null
-                    ? matcher.isOpenAndRotated(index)
-                            || (cursor.kind() == Kind.ROTATED && !cursor.hasRemainingContent())
-                    : cursor.kind() != Kind.EXCLUDED && listing.others().contains(match);
+            boolean isJustTruncated = isLive
+                    && wasCaughtUp
+                    && matcher.canHaveNewGenerations()
+                    && (match == null || match.equals(listing.live()));
+            boolean isShipped = isJustTruncated
+                    || (match == null
+                            ? (matcher.isOpenAndRotated(index) && !hasKnownArchive(cursor, cursors))
+                                    || (cursor.kind() == Kind.ROTATED && !cursor.hasRemainingContent())
+                            : cursor.kind() != Kind.EXCLUDED && listing.others().contains(match));
             boolean wasAtEnd = (isLive || match == null) && cursor.position().offset() >= cursor.fileSize();
             archives.stream()
                     .filter(archive -> isShipped
@@ -45,5 +58,14 @@ final class UnsupportedArchives {
                 : archives.stream().map(FileStatus::path).toList()
                         + " can have unshipped lines, and only gzip and zstd can be read. Decompress each in place, or move"
                         + " it out of the directory to continue without its lines, and start again";
+    }
+
+    /** A deleted file stays open for late writes, but explains only one archive, which then has a cursor. */
+    private static boolean hasKnownArchive(FileCursor cursor, List<FileCursor> cursors) {
+        return cursor.kind() == Kind.MISSING
+                && cursors.stream()
+                        .anyMatch(other -> other.kind() == Kind.EXCLUDED
+                                && !other.position().hasContent()
+                                && other.modifiedNs() >= cursor.modifiedNs());
     }
 }

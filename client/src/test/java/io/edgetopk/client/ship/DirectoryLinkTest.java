@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -292,6 +293,30 @@ class DirectoryLinkTest extends ShipTestBase {
             shipper.shipFile(link.resolve("access.log"), false);
             assertCounted(A + B + C);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishesThePreviousTargetUnderAnotherUrlOfTheSite(boolean isMoved) throws Exception {
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        appendAndFollow(A);
+        log.append(B);
+        moveLink(link, Files.createDirectory(directory.resolve("next")));
+        if (isMoved) {
+            Files.move(log.getPath(""), link.resolve("access.log"));
+        }
+        new TestLog(link.resolve("access.log")).append(C);
+        URI otherUrl = URI.create("http://127.0.0.1:" + site.getUrl().getPort());
+        assertThat(otherUrl).isNotEqualTo(site.getUrl());
+        shipper = new Shipper(
+                new SiteClient(otherUrl, ClientOptions.builder().build()),
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), rotationWait, false, notices::add));
+        FutureTask<Void> run = startShipper(List.of(link));
+        waitForLines(run, C);
+        stopFollowing(run);
+        assertCounted(A + B + C);
+        appendAndFollow("d\n");
+        assertCounted(A + B + C + "d\n");
     }
 
     @Test

@@ -7,9 +7,11 @@ import io.edgetopk.client.FakeSite.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,6 +83,83 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed(expected);
     }
 
+    @Test
+    void openGenerationExplainsOnlyOneUnsupportedArchive() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        rotateToXz("-20270107");
+        log.append(B);
+        assertFollowed(A + B);
+        rotateToXz("-20270108");
+        log.append(C);
+        rotateToXz("-20270109");
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("access.log-20270109.xz");
+    }
+
+    @Test
+    void stopsAtAnUnsupportedArchiveThatWasWrittenWithoutALiveCursor() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        rotateToXz("-20270107");
+        Files.delete(log.getPath(""));
+        assertFollowed(A);
+        follower.close();
+        assertFollowed(A);
+        follower.close();
+        log.append(B);
+        rotateToXz("-20270108");
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("access.log-20270108.xz");
+    }
+
+    @Test
+    void continuesPastTheUnsupportedArchiveOfATruncationThatItObserved() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        copyAndTruncateToXz();
+        log.append(B);
+        assertFollowed(A + B);
+        assertThat(notices).anyMatch(notice -> notice.contains("was truncated or replaced"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopsAtTheUnsupportedArchiveOfATruncationAfterAPause(boolean isDown) throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        if (isDown) {
+            follower.close();
+        } else {
+            follower.advanceClock(Duration.ofSeconds(6));
+        }
+        log.append(B);
+        copyAndTruncateToXz();
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("access.log.1.xz");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"pods, _8080", "pods, .8080", "pods, -2", "logs, _8080"})
+    void numberedSiblingOfALinkTargetIsAnotherLog(String directoryName, String suffix) throws IOException {
+        var target = new TestLog(
+                Files.createDirectories(directory.resolve(directoryName)).resolve("access_log"));
+        Files.createSymbolicLink(log.getPath(""), target.getPath(""));
+        target.appendTo(suffix, "");
+        target.append(A);
+        assertFollowed(A);
+        target.appendTo(suffix, B);
+        assertFollowed(A);
+    }
+
+    @Test
+    void refusesALinkToARotationOfAnotherLinksTarget() throws IOException {
+        log.append(A);
+        log.appendTo(".80", B);
+        List<Path> links = List.of(
+                Files.createSymbolicLink(directory.resolve("main.log"), log.getPath("")),
+                Files.createSymbolicLink(directory.resolve("admin.log"), log.getPath(".80")));
+        shipper.requestStop();
+        assertThatThrownBy(() -> shipper.followFiles(links)).hasMessageContaining("would count twice");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsTheRotationsOfALinkTarget(boolean isDown) throws IOException {
@@ -143,8 +222,18 @@ class VanishedFileTest extends ShipTestBase {
         site.setFaults(() -> Fault.NONE);
     }
 
+    private void copyAndTruncateToXz() throws IOException {
+        writeXzArchive(".1");
+        log.touch(".1.xz");
+        log.truncate();
+    }
+
+    private Path writeXzArchive(String suffix) throws IOException {
+        return Files.write(log.getPath(suffix + ".xz"), new byte[] {(byte) 0xFD, '7', 'z', 'X', 'Z', 0});
+    }
+
     private void rotateToXz(String suffix) throws IOException {
-        Path archive = Files.write(log.getPath(suffix + ".xz"), new byte[] {(byte) 0xFD, '7', 'z', 'X', 'Z', 0});
+        Path archive = writeXzArchive(suffix);
         Files.setLastModifiedTime(archive, Files.getLastModifiedTime(log.getPath("")));
         Files.delete(log.getPath(""));
         log.append("");
