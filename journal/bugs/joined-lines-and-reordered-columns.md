@@ -5,7 +5,7 @@
 | Input | Cause | Fix |
 |---|---|---|
 | Two lines without a line feed counted as one | Text after the last field is ignored, because vendors append fields | `JoinedLines` looks for a second request there, and the line is rejected |
-| Concatenated CSV files with another column order had the wrong keys | Only an identical header was recognized | `TableHeader` accepts a line that reorders, adds or omits names, and `ship` carries it between batches |
+| Concatenated CSV files with another column order had the wrong keys | Only an identical header was recognized | `TableHeader` accepts a line of mostly the same names, and `ship` carries it between batches |
 | `--time-field` turned off `$duration_us` | Only the default time column got the duration | The record adds it to either |
 | `s3` had no host, and rejected an unquoted `-` | One fixed pattern ended at a quoted user agent | `S3LineParser` reads the optional fields |
 | `2027-01-08T10:00Z`, and a `log_format` that ends in `\n`, were rejected | Not provided for | Seconds are optional, and outer line breaks are removed |

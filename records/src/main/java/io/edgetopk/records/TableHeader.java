@@ -7,14 +7,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of CSV, quoted as in RFC 4180, or of TSV, which has no quotes. The first line names them. A later line is a
- * header too, as in concatenated files, if it has the key's column, and reorders, adds or omits columns without renaming any.
+ * header too, as in concatenated files, if it has the key's column, and most of its values are names of columns.
+ * Unless it has all of them, its other values must be identifiers, which a row's time or number is not.
  */
 final class TableHeader {
+    private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_][\\p{L}\\w.-]*");
+
     private final char separator;
     private final List<String> keyNames;
 
@@ -107,10 +111,14 @@ final class TableHeader {
                 names.stream().filter(name -> !name.isEmpty()).distinct().count();
         return candidate.equals(text)
                 || (knownCount >= 2
-                        && (knownCount == nameCount || knownCount == candidateNames.size())
+                        && (knownCount == nameCount || candidateNames.stream().allMatch(this::canBeName))
                         && findError(candidate, candidateValues) == null
                         && 2 * knownCount > candidateNames.size()
                         && keyNames.stream().filter(names::contains).allMatch(candidateNames::contains));
+    }
+
+    private boolean canBeName(String value) {
+        return names.contains(value) || IDENTIFIER.matcher(value).matches();
     }
 
     private boolean containsMarker(byte[] line, int start, int end) {
