@@ -14,8 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +27,6 @@ final class FileFollower implements Closeable {
 
     /** A smaller archive without content can be that of an empty log. */
     private static final long MIN_REPORTED_ARCHIVE_SIZE = 1024;
-
-    /** After a longer pause in reading, the copy that {@code copytruncate} made can have many unshipped lines. */
-    private static final long MAX_CAUGHT_UP_AGE_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Path path;
     private final BatchSender sender;
@@ -52,10 +47,6 @@ final class FileFollower implements Closeable {
     private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
     private @Nullable FileStatus lastUnreadLiveStatus;
-    private LongSupplier nanoClock = System::nanoTime;
-
-    /** The start of the last poll that read the live file to its end. */
-    private @Nullable Long caughtUpNs;
 
     /** Looks up what runs without following have shipped, among the cursors that pass {@code filter}. */
     interface PositionFinder {
@@ -128,10 +119,6 @@ final class FileFollower implements Closeable {
         otherCursors = cursors;
     }
 
-    void setNanoClock(LongSupplier clock) {
-        nanoClock = clock;
-    }
-
     /** Returns whether the saved state lacks the initial or the other cursors, which the first resolution applies. */
     boolean hasUnsavedStart() {
         return !hasResolvedFiles && (isFirstRun || !otherCursors.isEmpty());
@@ -167,7 +154,6 @@ final class FileFollower implements Closeable {
 
     /** Reads at most one chunk of each file. Returns false if there was nothing to do. */
     boolean poll() throws IOException {
-        long startNs = nanoClock.getAsLong();
         FileStatus liveStatus = FileStatus.read(path);
         Generation live = getLiveGeneration();
         needsResolution |= live == null ? liveStatus != null : !live.isOpenAs(liveStatus);
@@ -188,11 +174,7 @@ final class FileFollower implements Closeable {
             }
         }
         if (live != null && live.openFile != null && liveStatus != null) {
-            OpenFile file = live.openFile;
-            hasRead |= pollLiveFile(live, file, liveStatus);
-            if (!needsResolution && file.getReader().getBufferEnd().offset() >= liveStatus.size()) {
-                caughtUpNs = startNs;
-            }
+            hasRead |= pollLiveFile(live, live.openFile, liveStatus);
         }
         hasPolledAllFiles = !needsResolution;
         return hasRead || needsResolution;
@@ -345,7 +327,6 @@ final class FileFollower implements Closeable {
     /** Returns false, and changes nothing, if a file was renamed or truncated meanwhile. */
     private boolean resolveFiles() throws IOException {
         needsResolution = true;
-        boolean wasCaughtUp = caughtUpNs != null && nanoClock.getAsLong() - caughtUpNs <= MAX_CAUGHT_UP_AGE_NS;
         Map<Integer, Long> openSizes = measureIntactFiles();
         RotationListing listing = readListing();
         List<Generation> previous = generations;
@@ -357,8 +338,7 @@ final class FileFollower implements Closeable {
             }
             // The resolver reads the live file several times, so a truncation in between invalidates its result.
             ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleContent(liveFile.getSize());
-            Resolution resolution =
-                    RotationResolver.resolve(listCursors(), listing, openSizes, wasCaughtUp, settings.format());
+            Resolution resolution = RotationResolver.resolve(listCursors(), listing, openSizes, settings.format());
             for (Entry entry : resolution.entries()) {
                 next.add(createGeneration(entry, listing, openSizes.containsKey(entry.previousIndex()), notices));
             }

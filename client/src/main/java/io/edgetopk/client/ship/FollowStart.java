@@ -99,8 +99,7 @@ final class FollowStart {
     private @Nullable List<FileCursor> tryListCursors(RotationListing listing) throws IOException {
         var cursors = new ArrayList<FileCursor>();
         try {
-            for (Entry entry : RotationResolver.resolve(
-                            null, listing, Map.of(), /* wasCaughtUp= */ false, settings.format())
+            for (Entry entry : RotationResolver.resolve(null, listing, Map.of(), settings.format())
                     .entries()) {
                 FileStatus file = entry.file();
                 boolean skipsLines = settings.startsAtEnd() && entry.cursor().kind() == Kind.LIVE;

@@ -25,11 +25,7 @@ final class FollowedLogFinder {
             StateFile.Content content = states.getFollowState(livePath).load();
             if (content != null && content.confirmed() != null) {
                 boolean isExcluded = RotationResolver.resolve(
-                                content.confirmed().cursors(),
-                                RotationListing.read(livePath),
-                                Map.of(),
-                                /* wasCaughtUp= */ false,
-                                format)
+                                content.confirmed().cursors(), RotationListing.read(livePath), Map.of(), format)
                         .entries()
                         .stream()
                         .anyMatch(entry -> entry.cursor().kind() == Kind.EXCLUDED

@@ -55,15 +55,10 @@ final class RotationResolver {
      *
      * @param saved null on the first run, which excludes the files that have been rotated already
      * @param openSizes the content size for the index of each cursor whose file is open and intact
-     * @param wasCaughtUp whether the live file was read to its end just before
      * @throws java.nio.file.NoSuchFileException if a file was renamed or deleted meanwhile
      */
     static Resolution resolve(
-            @Nullable List<FileCursor> saved,
-            RotationListing listing,
-            Map<Integer, Long> openSizes,
-            boolean wasCaughtUp,
-            LogFormat format)
+            @Nullable List<FileCursor> saved, RotationListing listing, Map<Integer, Long> openSizes, LogFormat format)
             throws IOException {
         List<FileCursor> cursors = saved == null ? List.of() : saved;
         var matcher = new CursorMatcher(cursors, listing, openSizes);
@@ -73,7 +68,7 @@ final class RotationResolver {
             copyDetector.detectCopies();
         }
         matcher.matchUnreadFiles(copyDetector::isCopy);
-        String archiveError = UnsupportedArchives.findError(cursors, listing, matcher, wasCaughtUp);
+        String archiveError = UnsupportedArchives.findError(cursors, listing, matcher);
         return new Resolution(
                 new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null),
                 archiveError != null ? archiveError : copyDetector.getAmbiguity());

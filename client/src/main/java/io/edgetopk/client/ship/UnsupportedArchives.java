@@ -13,13 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class UnsupportedArchives {
     private UnsupportedArchives() {}
 
-    /**
-     * Returns why following cannot continue, or null.
-     *
-     * @param wasCaughtUp whether the live file was read to its end just before, so that its truncation explains an archive
-     */
-    static @Nullable String findError(
-            List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher, boolean wasCaughtUp) {
+    /** Returns why following cannot continue, or null. */
+    static @Nullable String findError(List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher) {
         List<FileStatus> archives = new ArrayList<>(listing.unsupportedArchives());
         archives.removeIf(archive -> matcher.getIndex(archive) >= 0);
         archives.sort(Comparator.comparingLong(FileStatus::modifiedNs));
@@ -34,15 +29,10 @@ final class UnsupportedArchives {
             if (isLive ? matcher.canHaveNewGenerations() : match == null && cursor.hasRemainingContent()) {
                 unshippedSinceNs = Math.min(unshippedSinceNs, cursor.modifiedNs());
             }
-            boolean isJustTruncated = isLive
-                    && wasCaughtUp
-                    && matcher.canHaveNewGenerations()
-                    && (match == null || match.equals(listing.live()));
-            boolean isShipped = isJustTruncated
-                    || (match == null
-                            ? (matcher.isOpenAndRotated(index) && !hasKnownArchive(cursor, cursors))
-                                    || (cursor.kind() == Kind.ROTATED && !cursor.hasRemainingContent())
-                            : cursor.kind() != Kind.EXCLUDED && listing.others().contains(match));
+            boolean isShipped = match == null
+                    ? (matcher.isOpenAndRotated(index) && !hasKnownArchive(cursor, cursors))
+                            || (cursor.kind() == Kind.ROTATED && !cursor.hasRemainingContent())
+                    : cursor.kind() != Kind.EXCLUDED && listing.others().contains(match);
             boolean wasAtEnd = (isLive || match == null) && cursor.position().offset() >= cursor.fileSize();
             archives.stream()
                     .filter(archive -> isShipped

@@ -4,7 +4,6 @@ import io.edgetopk.client.SiteClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 
 /** A {@link FileFollower} that the test polls, so that the test decides what happens between two polls. */
 final class TestFollower implements Closeable {
@@ -12,7 +11,6 @@ final class TestFollower implements Closeable {
     private final Path path;
     private BatchSender sender;
     private FileFollower follower;
-    private long timeNs;
 
     TestFollower(SiteClient site, ShipSettings settings, Path path) {
         this.factory = new SenderFactory(site, settings);
@@ -33,16 +31,11 @@ final class TestFollower implements Closeable {
                     (status, filter) ->
                             new OneShotShipper(factory, () -> false).findShippedPosition(states, status, filter),
                     factory.settings());
-            follower.setNanoClock(() -> timeNs);
             boolean hasWork = follower.poll();
             start.complete(states);
             return hasWork;
         }
         return follower.poll();
-    }
-
-    void advanceClock(Duration duration) {
-        timeNs += duration.toNanos();
     }
 
     void flush() throws IOException {

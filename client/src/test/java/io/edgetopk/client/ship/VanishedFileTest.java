@@ -7,7 +7,6 @@ import io.edgetopk.client.FakeSite.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,25 +110,13 @@ class VanishedFileTest extends ShipTestBase {
         assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("access.log-20270108.xz");
     }
 
-    @Test
-    void continuesPastTheUnsupportedArchiveOfATruncationThatItObserved() throws IOException {
-        log.append(A);
-        assertFollowed(A);
-        copyAndTruncateToXz();
-        log.append(B);
-        assertFollowed(A + B);
-        assertThat(notices).anyMatch(notice -> notice.contains("was truncated or replaced"));
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void stopsAtTheUnsupportedArchiveOfATruncationAfterAPause(boolean isDown) throws IOException {
+    void stopsAtTheUnsupportedArchiveOfATruncation(boolean isDown) throws IOException {
         log.append(A);
         assertFollowed(A);
         if (isDown) {
             follower.close();
-        } else {
-            follower.advanceClock(Duration.ofSeconds(6));
         }
         log.append(B);
         copyAndTruncateToXz();
