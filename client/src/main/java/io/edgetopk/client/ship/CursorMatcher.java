@@ -288,7 +288,18 @@ final class CursorMatcher {
                 && preservesOrder(index, file)
                 && !isCopyOfLiveFile(file)
                 && compare(index, file) == Match.SHORTER
+                && !(index == liveIndex && isLiveCursorInTemporaryFile())
                 && shorterMatches.add(index);
+    }
+
+    /** A shorter file is then the archive that is being written from it. {@link CopyDetector} moves the cursor. */
+    private boolean isLiveCursorInTemporaryFile() throws IOException {
+        for (FileStatus file : listing.listTemporaryFiles()) {
+            if (compare(liveIndex, file) == Match.FULL) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether {@code file} has the fingerprint, or the start of it if the cursor is not the live one. */

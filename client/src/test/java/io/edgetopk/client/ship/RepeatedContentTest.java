@@ -42,6 +42,22 @@ class RepeatedContentTest extends ShipTestBase {
         assertThat(notices).isEmpty();
     }
 
+    /** The truncation gives the new live file the old inode, as the reuse of a freed one does. */
+    @Test
+    void prefersTheTemporaryNameToItsPartialArchiveWhenTheLiveInodeIsUnchanged() throws IOException {
+        log.append(MANY_LINES);
+        assertFollowed(MANY_LINES);
+        follower.close();
+        log.copyTo(".2027-01-09.0123.tmp");
+        log.truncate();
+        log.writePartialArchive(".2027-01-09.0123.tmp", ".2027-01-09.0.gz");
+        assertFollowed(MANY_LINES);
+        Files.write(log.getPath(".2027-01-09.0.gz"), TestLog.gzip(MANY_LINES.getBytes(UTF_8)));
+        Files.delete(log.getPath(".2027-01-09.0123.tmp"));
+        log.append(C);
+        assertFollowed(MANY_LINES + C);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void ignoresADatedCopyAlsoAfterItsOriginalWasDeleted(boolean usesCopy) throws IOException {
