@@ -37,3 +37,31 @@ scripts, and the guarantees against 5f2a227. A row that names no run was only re
 Items 1 to 5 and 8 were corrected as the reviewer proposed. The two original scripts (6, 7) are expected failures again, and so are equal clock errors (9).
 Item 10 lists open bugs without a test: a mirror that fills beside a second one, a bulk frame on a silently dropped connection, the growth of a ranking
 over all time, `merge_conflict`, 999 merges, a late `stale` after a slew, and a log that continues in two directories.
+
+## The later changes
+
+Another model that wrote none of them read the changes from 0ac5191 to d8a19d1, and ran nothing.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The coordinator's `DroppedConnectionTest` | The old set-up, which had no transfer, now requires a renewal. A new test with a stalled snapshot requires that the connection is kept | The old test asserted the bug, so replacing it is right. The replacement is **weaker** (1): the old one allowed no renewal, and now any 8 s without one within 60 s pass, with or without a transfer. Add each nonempty `findChannels` result to a set, and after the wait assert that the set has at most 2 elements and that `leaderNode.isSendingSnapshotTo(follower)` is true |
+| `docs/internals/guarantees.md`, P4 | Two more cases in which the 2 s can be missed: dropped large packets, and a blocked site port | **Weaker** (2). The fixes shorten the outages to 9.7 s (45 s on a repeat) and 11.1 s, but the earlier text allowed 3 s for a failed leader, and 6 s and four round trips for a site that reaches only followers. Both new cluster tests allow 60 s. Keep the rows, add both cases to the README's known issues and to the late answers in `docs/guarantees.md`, and add an expected failure for each that requires the earlier bound |
+| `docs/shipping.md`, `VanishedFileTest`, `TestFollower` | 5e7b5c0 let `ship` lose the lines that `copytruncate` moves into an xz archive, and d8a19d1 undid that | As strict. The test requires the stop with and without a restart, and the added case of lost lines is gone |
+| `ArchitectureTest` | The package `files` is the last module | **Weaker** (3) in form: `transport` and `protocol` may now use a package that does I/O and that the architecture puts above them. Only Maven prevents it. Move `"files"` between `"records"` and `"transport"` |
+| `docs/internals/mirrors.md`, a nearly full disk | Expiry frees nothing, and only deleting the ranking that filled the disk does | As strict for the guarantees, which allow a 503 and never promised this. It withdraws a false sentence that no release had, and `storage/expired-window-keeps-mirror-full` requires the recovery as an expected failure |
+| `docs/internals/guarantees.md`, P1 | One more condition on the exception for a replaced process | Stricter. `docs/guarantees.md` is unchanged |
+| `AdminApiTest` | The server's start and the PUT are shared methods; new tests of closed connections and concurrent changes | Stricter. The existing requests, timeout and assertions are the same |
+| `CurrentViewIT` | Kills `s2`, and requires that it is listed as active and unreachable | Stricter. The earlier assertions remain |
+| `TestCluster` | The recount also finds a process by the site id `log-LOG_ID` | As strict: that site is recounted from its own events, and a site without a process still fails the test |
+| The protocol's `TestSite`, `ScenarioInterpreter` | `skip-merges` leaves merged logs out of the named rankings | As strict: the list is empty in every existing scenario |
+| `merge-registration.txt` | Three refusals advise the reset before the retirement | As strict, with the same steps and answers. `lost-receiver-is-replaced.txt` has the advised order, and the other order's lost period is an expected failure |
+| `TestGroup`, `TestCoordinators`, `SiteFixture` | Stalled snapshots, dropped entries and a closed site port; a method's visibility | As strict: each fault is off by default |
+| `ClockHistory`, `Simulation.changeCatalog`, `restart-after-power-loss.txt`, `regional-rankings.txt`, `KnownWanLimitsTest` | A bounded allowance; no relay may remain; 220 ms for 250 ms; one site restores a definition; the original round trips | Stricter. These are the previous review's corrections |
+| The simulator's `DroppedConnectionTest` | A constant list replaces a constant function | As strict, with the same traffic, seeds and times |
+| `GoldenFormatTest`, and the golden files | A merge has its receiver's labels, a command its omitted settings, and a site's record one more flag | As strict. Only files of the unreleased version 4 changed. One log has only new hashes, and the other follows its stricter scenario |
+| The history's three proxy scripts in `checks/known-bugs` | Share one proxy and one final check | As strict, with the same faults, times and conditions |
+| Script `concurrent-ranking-changes-lose-an-update` | Deleted with the fix | As strict with `AdminApiTest.omittedSettingsKeepTheValuesOfAConcurrentChange`, which forces the race. During a rolling upgrade the race remains, without a test or a known issue |
+| `docs/log-formats.md`, and rotated names in `docs/shipping.md` | Narrower rules for a later header, a client's port, and the rotations beside a link's target | As strict for the tests: no existing case changed. Each rule fixes a wrong count or field, and `journal/bugs` states its cost |
+| Other tests and scripts | Additions only, with ten new expected failures | Stricter |
+
+Items 1 and 3 were corrected as proposed. Item 2, the race during an upgrade and the stop at xz are known issues; only the last has an expected failure.

@@ -31,9 +31,9 @@ class ArchitectureTest {
             "coordinator",
             "client",
             "records",
+            "files",
             "transport",
-            "protocol",
-            "files");
+            "protocol");
 
     private static final Set<String> NONDETERMINISTIC_METHODS =
             Set.of("currentTimeMillis", "nanoTime", "now", "random", "getenv", "parallel", "parallelStream");

@@ -9,8 +9,10 @@ import io.edgetopk.protocol.ranking.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Stores and finds the answers of calendar periods. A final answer is stored at its period's last millisecond, and any
@@ -115,11 +117,15 @@ final class PeriodHistory {
     }
 
     static List<String> listActiveSites(AppliedState state, PublishedRanking ranking) {
-        // A rebuilt cluster does not know the labels of a site that has not connected.
+        // A rebuilt cluster does not know the labels of a site that has not connected, so every ranking lists it.
+        Set<String> listedIds = Optional.ofNullable(ranking.view().answer()).stream()
+                .flatMap(answer -> answer.sites().stream())
+                .map(Answer.Site::id)
+                .collect(Collectors.toSet());
         return state.sites().stream()
                 .filter(site -> site.state() != Answer.SiteState.RETIRED)
                 .filter(site -> ranking.view().definition().selectsSite(site.labels())
-                        || (!site.hasLog() && !state.isCatalogKnown()))
+                        || (!site.hasLog() && (!state.isCatalogKnown() || listedIds.contains(site.id()))))
                 .map(RegisteredSite::id)
                 .toList();
     }

@@ -11,6 +11,7 @@ import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.ranking.ZoneRuleUpdates;
 import java.io.IOException;
@@ -148,6 +149,18 @@ class PeriodCloserTest implements PeriodCloser.Environment {
 
         assertThat(PeriodHistory.listActiveSites(
                         states.current, states.current.rankings().get("r")))
+                .containsExactly("s1");
+    }
+
+    @Test
+    void openRegionalPeriodAwaitsAListedSiteThatWasResetInARebuild() {
+        var rebuilt = new StateSequence();
+        rebuilt.definition = RankingDefinition.fromFields(Map.of("window", "hour", "sites", Map.of("region", "eu")));
+        rebuilt.hasLog = false;
+        rebuilt.applyEntry(0);
+
+        assertThat(PeriodHistory.listActiveSites(
+                        rebuilt.current, rebuilt.current.rankings().get("r")))
                 .containsExactly("s1");
     }
 

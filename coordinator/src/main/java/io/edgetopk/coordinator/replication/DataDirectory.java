@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -54,7 +55,7 @@ final class DataDirectory implements Closeable {
         if (!Files.exists(getRaftDirectory())) {
             return;
         }
-        try (var paths = Files.walk(getRaftDirectory())) {
+        try (var paths = Files.walk(getRaftDirectory(), FileVisitOption.FOLLOW_LINKS)) {
             for (Path segment : paths.filter(path -> path.toFile().getName().startsWith("log_"))
                     .toList()) {
                 FileSync.rewriteFile(segment);

@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -28,7 +29,7 @@ final class FileSync {
         if (!Files.exists(directory)) {
             return;
         }
-        try (var paths = Files.walk(directory)) {
+        try (var paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
             for (Path path : paths.toList()) {
                 syncPath(path);
             }

@@ -2,18 +2,26 @@ package io.edgetopk.coordinator.replication;
 
 /** Fails a replica that stays behind a known leader without applying an entry, so that its supervisor restarts it. */
 final class ProgressWatchdog {
-    /** Longer than the transfer and restoration of the largest snapshot. */
+    /** Longer than the restoration of the largest snapshot, or the transfer of one chunk. */
     static final long STALL_TIMEOUT_MS = 60_000;
 
     private final StallTimer timer = new StallTimer();
+    private long lastAppliedIndex = -1;
+
+    /** The highest at {@link #lastAppliedIndex}, so that a transfer which keeps starting again is no progress. */
+    private long maxSnapshotBytes;
 
     /**
      * Throws {@link IllegalStateException} at the timeout.
      *
+     * @param snapshotBytes how much of the leader's snapshot has arrived
      * @param expectedIndex an index that a healthy replica will apply, or -1 if none is known
      */
-    void checkProgress(long appliedIndex, long expectedIndex, long nowMs) {
-        long stalledMs = timer.measureStallMs(appliedIndex, expectedIndex, nowMs);
+    void checkProgress(long appliedIndex, long snapshotBytes, long expectedIndex, long nowMs) {
+        boolean isReceiving = snapshotBytes > maxSnapshotBytes;
+        maxSnapshotBytes = appliedIndex == lastAppliedIndex ? Math.max(maxSnapshotBytes, snapshotBytes) : 0;
+        lastAppliedIndex = appliedIndex;
+        long stalledMs = timer.measureStallMs(appliedIndex, isReceiving ? -1 : expectedIndex, nowMs);
         if (stalledMs >= STALL_TIMEOUT_MS) {
             throw new IllegalStateException(
                     "the replica has stayed at appliedIndex=" + appliedIndex + " for " + stalledMs

@@ -254,6 +254,12 @@ final class RaftNode implements Closeable {
         return transfers != null && transfers.isTransferActive();
     }
 
+    /** Returns how much of the leader's snapshot has arrived, or 0 outside a transfer. */
+    long measureReceivedSnapshotBytes() {
+        return SnapshotStore.measureTreeBytes(
+                getDivision().getRaftStorage().getStorageDir().getTmpDir());
+    }
+
     /** Sets whether this replica starts no election when the leader is silent. Call it periodically. Blocks. */
     void setElectionsPaused(boolean isPaused) {
         electionSwitch.setPaused(isPaused);

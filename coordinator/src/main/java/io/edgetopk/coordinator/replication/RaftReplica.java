@@ -405,7 +405,11 @@ public final class RaftReplica implements Closeable {
             });
         }
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
-        watchdog.checkProgress(node.getAppliedIndex(), fetchExpectedIndex(), MonotonicClock.getNowMs());
+        watchdog.checkProgress(
+                node.getAppliedIndex(),
+                node.measureReceivedSnapshotBytes(),
+                fetchExpectedIndex(),
+                MonotonicClock.getNowMs());
         role.handleReports(self, reports);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);

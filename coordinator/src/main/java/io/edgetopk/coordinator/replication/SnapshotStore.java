@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -105,7 +106,17 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         FileSync.syncTree(Objects.requireNonNull(installationDirectory).toPath());
     }
 
-    /** Syncs that rename. */
+    /** Unlike {@link Files#walk}, this tolerates the rename or deletion of a file. */
+    static long measureTreeBytes(File root) {
+        File[] children = root.listFiles();
+        return children == null
+                ? root.length()
+                : Arrays.stream(children)
+                        .mapToLong(SnapshotStore::measureTreeBytes)
+                        .sum();
+    }
+
+    /** Syncs the rename of the leader's snapshot. */
     void syncInstalled() throws IOException {
         FileSync.syncPath(
                 Objects.requireNonNull(installationDirectory).getParentFile().toPath());

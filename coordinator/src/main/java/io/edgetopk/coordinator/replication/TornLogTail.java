@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,7 +41,7 @@ final class TornLogTail {
     static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
             throws IOException {
         long endIndex = -1;
-        try (var files = Files.walk(raftDirectory)) {
+        try (var files = Files.walk(raftDirectory, FileVisitOption.FOLLOW_LINKS)) {
             for (Path segment : files.filter(TornLogTail::isOpenSegment).toList()) {
                 long nextIndex = truncateSegment(segment, maxEntrySize, committedIndex);
                 endIndex = Math.max(endIndex, nextIndex - 1);
@@ -53,7 +54,7 @@ final class TornLogTail {
             }
         }
         // An open segment can also be empty or missing.
-        try (var files = Files.walk(raftDirectory)) {
+        try (var files = Files.walk(raftDirectory, FileVisitOption.FOLLOW_LINKS)) {
             endIndex = Math.max(
                     endIndex, files.mapToLong(TornLogTail::parseEndIndex).max().orElse(-1));
         }

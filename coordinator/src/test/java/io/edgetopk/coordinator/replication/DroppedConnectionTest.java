@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.junit.jupiter.api.Test;
@@ -67,10 +69,14 @@ class DroppedConnectionTest {
 
             // The follower's return causes one renewal. A silent connection would be renewed every 4 s.
             var previousChannels = new AtomicReference<List<ManagedChannel>>();
+            Set<List<ManagedChannel>> seenChannels = ConcurrentHashMap.newKeySet();
             await().during(Duration.ofSeconds(8)).atMost(TestGroup.TIMEOUT).until(() -> {
                 List<ManagedChannel> channels = leaderNode.findChannels(follower);
+                seenChannels.add(channels);
                 return !channels.isEmpty() && channels.equals(previousChannels.getAndSet(channels));
             });
+            assertThat(seenChannels).filteredOn(channels -> !channels.isEmpty()).hasSizeLessThanOrEqualTo(2);
+            assertThat(leaderNode.isSendingSnapshotTo(follower)).isTrue();
         }
     }
 

@@ -17,9 +17,22 @@ class ProgressWatchdogTest {
         assertThatThrownBy(() -> runChecks(1_005, 1_015, 6, 9)).hasMessageContaining("appliedIndex=6");
     }
 
+    @Test
+    void snapshotTransferIsProgressUnlessItOnlyStartsAgain() {
+        for (long second = 0; second < 200; second++) {
+            watchdog.checkProgress(-1, /* snapshotBytes= */ second, 9, second * 1_000);
+        }
+        assertThatThrownBy(() -> {
+                    for (long second = 200; second < 265; second++) {
+                        watchdog.checkProgress(-1, /* snapshotBytes= */ second % 50, 9, second * 1_000);
+                    }
+                })
+                .hasMessageContaining("appliedIndex=-1");
+    }
+
     private void runChecks(int firstSecond, int endSecond, long appliedIndex, long leaderLastIndex) {
         for (long second = firstSecond; second < endSecond; second++) {
-            watchdog.checkProgress(appliedIndex, leaderLastIndex, second * 1_000);
+            watchdog.checkProgress(appliedIndex, /* snapshotBytes= */ 0, leaderLastIndex, second * 1_000);
         }
     }
 }

@@ -105,6 +105,16 @@ class TornLogTailTest {
                 .hasMessageContaining("is damaged");
     }
 
+    @Test
+    void replicaStartsWithALinkedRaftDirectory(@TempDir Path otherDisk) throws IOException {
+        Path raftDirectory = group.getDataDirectory("a").resolve("raft");
+        Files.createSymbolicLink(raftDirectory, Files.move(raftDirectory, otherDisk.resolve("raft")));
+
+        group.startReplica("a");
+
+        assertThat(group.readValues("a")).containsExactly("synced");
+    }
+
     /** Opening it again would fail here, as it does in a process without a free descriptor. */
     @Test
     void commitMarkIsWrittenWithoutOpeningItsFile(@TempDir Path directory) throws IOException {
