@@ -9,6 +9,7 @@ import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -43,7 +44,11 @@ final class PlantedBugTest {
     @Test
     @Tag("system")
     void undetectedRollbackIsCaught() {
-        assertCaught("P3", wrapStore(store -> replace(SiteStore.class, store, "containsHistory", original -> true)));
+        // The check of the protocol nearly always notices this bug before P3, so every fault is a rollback.
+        assertCaught(
+                "P3",
+                List.of(FaultKind.SITE_DISK_ROLLED_BACK),
+                wrapStore(store -> replace(SiteStore.class, store, "containsHistory", original -> true)));
     }
 
     @Test
@@ -84,16 +89,21 @@ final class PlantedBugTest {
     }
 
     private static void assertCaught(String promise, StoreFactory factory) {
+        assertCaught(promise, List.of(), factory);
+    }
+
+    /** With empty {@code faultKinds}, each seed draws its own. */
+    private static void assertCaught(String promise, List<FaultKind> faultKinds, StoreFactory factory) {
         Optional<String> violation = LongStream.rangeClosed(1, MAX_SEED_COUNT)
-                .mapToObj(seed -> findViolation(seed, factory))
+                .mapToObj(seed -> findViolation(seed, faultKinds, factory))
                 .filter(message -> message.startsWith(promise))
                 .findFirst();
         assertThat(violation).isPresent();
     }
 
-    private static String findViolation(long seed, StoreFactory factory) {
+    private static String findViolation(long seed, List<FaultKind> faultKinds, StoreFactory factory) {
         try {
-            new Simulation(seed, factory, null).run();
+            new Simulation(new SimulationContext(seed, factory, null), faultKinds).run();
             return "";
         } catch (RuntimeException e) {
             // The product's own invariants notice some of these bugs first. That says nothing about the checks.
