@@ -66,6 +66,30 @@ final class CopyDetector {
         }
     }
 
+    /**
+     * Returns whether {@code file}, which has no cursor and is no copy, is taken for an edited generation, as after {@code
+     * sed -i}: it appeared without a rotation, and a rotated file vanished. That is ambiguous if the file had unshipped lines.
+     */
+    boolean detectEditedGeneration(FileStatus file) throws IOException {
+        if (matcher.canHaveNewGenerations() || matcher.readHead(file).isEmpty()) {
+            return false;
+        }
+        boolean hasVanishedFile = false;
+        for (int index = 0; index < cursors.size(); index++) {
+            FileCursor cursor = cursors.get(index);
+            if (cursor.kind() == Kind.ROTATED && matcher.getMatch(index) == null) {
+                hasVanishedFile = true;
+                if (cursor.hasRemainingContent() && !matcher.isOpenAndRotated(index)) {
+                    reportAmbiguity(
+                            file,
+                            "has replaced a file of which only "
+                                    + cursor.position().lineCount() + " lines were shipped");
+                }
+            }
+        }
+        return hasVanishedFile;
+    }
+
     boolean isCopy(FileStatus file) {
         return originalsByCopy.containsKey(file);
     }
@@ -142,7 +166,14 @@ final class CopyDetector {
                 return;
             }
         }
-        if (index < 0 || other.equals(listing.live()) || !isPrefix(other, file)) {
+        if (index < 0) {
+            return;
+        } else if (!isPrefix(other, file)) {
+            if (reportsAmbiguity && !isLive && !matcher.isOldGeneration(file) && haveEqualTimedHeads(file, other)) {
+                reportAmbiguity(file, "has the first lines of " + other.path() + ", and then others");
+            }
+            return;
+        } else if (other.equals(listing.live())) {
             return;
         }
         FileCursor cursor = cursors.get(index);
@@ -215,6 +246,13 @@ final class CopyDetector {
             }
         }
         return files;
+    }
+
+    private boolean haveEqualTimedHeads(FileStatus first, FileStatus second) throws IOException {
+        ContentSample sample = parseSample(first, ReadPosition.FINGERPRINT_LENGTH);
+        return sample.hasTime()
+                && sample.isDistinctive()
+                && matcher.readHead(first).equals(matcher.readHead(second));
     }
 
     private ContentSample parseSample(FileStatus file, long endOffset) throws IOException {

@@ -410,7 +410,8 @@ final class FileFollower implements Closeable {
         if (cursor.kind() == Kind.EXCLUDED
                 && previous == null
                 && cursor.position().hasContent()) {
-            notices.add(file.path() + " is left out, as it is older than the followed files; ship it without --follow");
+            notices.add(file.path() + " is left out, as it is not a new rotation of the followed file;"
+                    + " if its lines have not been counted, ship it without --follow");
         } else if (cursor.kind() == Kind.EXCLUDED
                 && previous != null
                 && !cursor.isComplete()

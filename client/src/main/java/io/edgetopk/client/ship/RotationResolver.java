@@ -69,9 +69,9 @@ final class RotationResolver {
         }
         matcher.matchUnreadFiles(copyDetector::isCopy);
         String archiveError = UnsupportedArchives.findError(cursors, listing, matcher);
-        return new Resolution(
-                new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null),
-                archiveError != null ? archiveError : copyDetector.getAmbiguity());
+        List<Entry> entries =
+                new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null);
+        return new Resolution(entries, archiveError != null ? archiveError : copyDetector.getAmbiguity());
     }
 
     private List<Entry> createEntries(boolean isFirstRun) throws IOException {
@@ -85,7 +85,8 @@ final class RotationResolver {
                         && !cursors.get(index).hasMetadataOf(file)
                         && RotationNames.hasArchiveExtension(file.path());
             } else if (!copyDetector.isCopy(file) && !matcher.isCopyOfLiveFile(file)) {
-                boolean isExcluded = file.size() > 0 && (isFirstRun || matcher.isOldGeneration(file));
+                boolean isExcluded = file.size() > 0
+                        && (isFirstRun || matcher.isOldGeneration(file) || copyDetector.detectEditedGeneration(file));
                 if (!isExcluded && matcher.isOverwrittenOriginal(file)) {
                     continue;
                 }

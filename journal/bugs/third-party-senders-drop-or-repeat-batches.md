@@ -1,0 +1,15 @@
+# Vector, Fluent Bit and OTLP exporters drop or repeat batches
+
+**Found by** a model listing the known bugs, from those programs' sources. Neither Debian nor conda-forge has them, so none was run.
+
+| Sender | What it offers, and the examples use | What it cannot offer |
+|---|---|---|
+| Vector | A list of statuses to retry, end-to-end acknowledgements, a disk buffer | An identity for a record: [every stateless stamp fails](../shipper-deduplication.md), and a Lua transform loses lines |
+| Fluent Bit | A Lua filter that numbers records, unlimited retries, a disk buffer | A retry of 400, 401, 403, 409 or 413. Lines that it reads again after a crash get new numbers |
+| OTLP exporters | Unlimited retries and a persistent queue | An identity for a request, or a retry of any status but 429, 502, 503 and 504 |
+
+**Why the site cannot fix it.** Without an identity, a retry has the bytes of a new batch with equal lines, and both are legitimate. For a batch that is written and not yet mirrored, the site must
+therefore choose: 503 counts it twice whenever the mirror returns, and 500 loses it only if the site's disk is lost too. It answers 503 if the records have source offsets, and 500 otherwise.
+Answering 503 to a wrong token or an invalid body would make these senders retry for ever, and hide the cause from every other client.
+
+**Tests.** `checks/known-bugs/storage/otlp-retry-counts-twice` and `otlp-exporter-drops-unconfirmed-batch`, expected to fail.
