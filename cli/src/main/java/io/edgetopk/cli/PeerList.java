@@ -20,7 +20,7 @@ final class PeerList {
                 throw new IllegalArgumentException("replica='" + entry + "' must be ID=HOST:PORT");
             }
             String id = new NodeIdentity(NodeRole.COORDINATOR, parts[0].strip()).id();
-            InetSocketAddress address = Addresses.parse(parts[1]);
+            InetSocketAddress address = Addresses.parseRaftAddress(parts[1]);
             if (peers.containsValue(address) || peers.put(id, address) != null) {
                 throw new IllegalArgumentException("replica='" + entry + "' repeats an id or an address");
             }

@@ -332,7 +332,7 @@ final class AdminApi {
 
     private static String normalizeAddress(String address) {
         try {
-            return Addresses.format(Addresses.parse(Objects.requireNonNullElse(address, "")));
+            return Addresses.format(Addresses.parseRaftAddress(Objects.requireNonNullElse(address, "")));
         } catch (IllegalArgumentException e) {
             throw createBadRequest(String.valueOf(e.getMessage()));
         }

@@ -222,6 +222,11 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
+        public boolean isHistoryCopied(PublishedRanking ranking) {
+            return answerHistory.isCopied(ranking.getPeriodDirectory());
+        }
+
+        @Override
         public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
             return new PeriodHistory(answerHistory).addAnswer(ranking, answer);
         }

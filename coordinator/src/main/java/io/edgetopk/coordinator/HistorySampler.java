@@ -39,6 +39,7 @@ final class HistorySampler {
                     current.rankings().values().stream()
                             .flatMap(ranking -> Stream.of(ranking.getHistoryDirectory(), ranking.getPeriodDirectory()))
                             .collect(Collectors.toSet()),
+                    current.isCatalogKnown(),
                     current.clock().getExpiryTimeMs(),
                     current.featureLevel());
         }

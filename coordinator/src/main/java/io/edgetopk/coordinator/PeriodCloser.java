@@ -42,6 +42,9 @@ final class PeriodCloser {
         /** Returns whether every replica has the time zone database of this one. */
         boolean isZoneDatabaseShared();
 
+        /** Returns whether this replica has the final answers that its peers had stored when it last skipped entries. */
+        boolean isHistoryCopied(PublishedRanking ranking);
+
         CompletableFuture<?> proposeCommand(byte[] command);
 
         /** Completes once the answer is durable. */
@@ -52,6 +55,9 @@ final class PeriodCloser {
     private static final class Attempt {
         final long startedAtMs;
         Optional<CompletableFuture<?>> finalWrite = Optional.empty();
+
+        /** The peers have then stored an earlier version, and a time that has an answer keeps it. */
+        boolean isFinalInSnapshot;
 
         Attempt(long startedAtMs) {
             this.startedAtMs = startedAtMs;
@@ -138,8 +144,10 @@ final class PeriodCloser {
     private Optional<Window.Closing> advanceDuePeriod(
             AppliedState state, PublishedRanking ranking, ClosingPeriod closing, Attempt attempt, long monotonicMs) {
         if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)) {
-            attempt.finalWrite = closing.findAnswer(ranking)
-                    .filter(PeriodAnswer::isFinal)
+            Optional<PeriodAnswer> finalAnswer = closing.findAnswer(ranking).filter(PeriodAnswer::isFinal);
+            attempt.isFinalInSnapshot |= state.isFromSnapshot() && finalAnswer.isPresent();
+            attempt.finalWrite = finalAnswer
+                    .filter(unused -> !attempt.isFinalInSnapshot || environment.isHistoryCopied(ranking))
                     .map(answer -> environment.storeAnswer(ranking, answer));
         }
         if (state.clock().findTimeMs().isEmpty()) {

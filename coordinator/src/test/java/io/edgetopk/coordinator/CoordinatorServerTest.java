@@ -339,6 +339,10 @@ class CoordinatorServerTest {
             assertError(cluster.sendPost("c1", INIT, "{\"clusterid\": \"1\"}"), 400, "clusterid");
             assertError(cluster.sendPost("c1", INIT, "{\"cluster_id\": \"1\"}"), 400, "needs both");
             assertError(
+                    cluster.sendPost("c1", "/v1/admin/replicas", "{\"replicas\": {\"c2\": \"a_b.invalid:1\"}}"),
+                    400,
+                    "host name");
+            assertError(
                     cluster.sendPost("c1", INIT, "{\"cluster_id\": \"x\", \"sites\": [\"s1\"]}"), 400, "hexadecimal");
             assertError(cluster.sendPost("c1", INIT, "{\"cluster_id\": \"1\", \"sites\": [null]}"), 400, "site id");
             assertError(cluster.sendPost("c1", INIT, "null"), 400, "JSON object");

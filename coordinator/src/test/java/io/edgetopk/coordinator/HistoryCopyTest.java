@@ -96,6 +96,20 @@ class HistoryCopyTest {
         }
     }
 
+    @Test
+    void rebuiltClusterKeepsTheRestoredHistoryOfARankingThatItMayStillRecover() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            Path restored = Files.createDirectories(directory.resolve("c1/history/newer.7"));
+            Path listed = Files.createDirectories(directory.resolve("c1/history/" + DIRECTORY_NAME));
+            cluster.sendPost("c1", "/v1/admin/init", "{\"cluster_id\": \"1\", \"sites\": [\"s1\"]}");
+            await().during(Duration.ofSeconds(2)).atMost(TIMEOUT).until(() -> Files.exists(restored));
+
+            cluster.sendPost("c1", "/v1/admin/sites/s1/retire", "");
+            await().atMost(TIMEOUT).until(() -> !Files.exists(restored));
+            assertThat(listed).exists();
+        }
+    }
+
     /** 18 MB, whose base64 exceeds Jackson's default limit for a string. */
     private static List<TopK.Entry> createIncompressibleEntries() {
         var random = new SplittableRandom(1);

@@ -35,6 +35,7 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private final List<byte[]> commands = new ArrayList<>();
     private final List<PeriodAnswer> stored = new ArrayList<>();
     private boolean isZoneDatabaseShared = true;
+    private boolean isHistoryCopied = true;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -64,6 +65,21 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         write.complete(null);
         applyEntry(GRACE_END_MS + 3000);
         checkProposed(HOUR_MS, false);
+    }
+
+    @Test
+    void finalAnswerOfASnapshotYieldsToTheOneThatAPeerHasStored() {
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        isHistoryCopied = false;
+        states.restoreSnapshot(GRACE_END_MS);
+        closer.handleNewState(states.previous, states.current, GRACE_END_MS);
+        applyEntry(GRACE_END_MS + 1000);
+        assertThat(stored).isEmpty();
+
+        isHistoryCopied = true;
+        applyEntry(GRACE_END_MS + 2000);
+        assertThat(stored).singleElement().matches(PeriodAnswer::isFinal);
     }
 
     @Test
@@ -232,6 +248,11 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     @Override
     public boolean isZoneDatabaseShared() {
         return isZoneDatabaseShared;
+    }
+
+    @Override
+    public boolean isHistoryCopied(PublishedRanking ranking) {
+        return isHistoryCopied;
     }
 
     @Override

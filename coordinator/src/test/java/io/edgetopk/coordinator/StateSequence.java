@@ -47,6 +47,14 @@ final class StateSequence {
 
     /** The answers' version is {@code elapsedMs}, the true time since {@link #START_MS}. */
     void applyEntry(long elapsedMs) {
+        publishState(elapsedMs, false);
+    }
+
+    void restoreSnapshot(long elapsedMs) {
+        publishState(elapsedMs, true);
+    }
+
+    private void publishState(long elapsedMs, boolean isFromSnapshot) {
         List<RegisteredSite> registered = new ArrayList<>();
         sites.forEach(site -> registered.add(new RegisteredSite(
                 site.id(), site.state(), isReachable, hasLog, wireVersion, -leaderErrorMs, Map.of())));
@@ -70,7 +78,9 @@ final class StateSequence {
         previous = current;
         current = new AppliedState(
                 previous.logIndex() + 1,
-                previous.clock().advance(stamp, previous.logIndex() < 0 ? List.of() : registered),
+                isFromSnapshot
+                        ? TrustedClock.UNKNOWN
+                        : previous.clock().advance(stamp, previous.logIndex() < 0 ? List.of() : registered),
                 new TreeMap<>(Map.of("r", PublishedRanking.capture("r", createStatus(elapsedMs, sites, sites), null))),
                 isRosterComplete,
                 "",

@@ -80,4 +80,31 @@ class CountQueryTest {
         TestSite site = cluster.sites.get(siteIndex);
         return new SiteCount(site.id, count, count, site.getWatermark(), Map.of(), site.getWatermark(), false);
     }
+
+    @Test
+    void countOfAHeldCutIsStale() {
+        TestSite slowSite = cluster.sites.get(2);
+        cluster.extraDelayMs = (site, message) -> site == slowSite && message instanceof Message.PlanUpdate ? 5000 : 0;
+        // Each of these keys needs slowSite's count, so no round ends with a proof.
+        for (int index = 0; index < 100 && !isCutHeld("s0"); index++) {
+            cluster.sites.get(0).add("rival" + index, 299_999);
+            cluster.runFor(200);
+        }
+        assertThat(isCutHeld("s0")).isTrue();
+        cluster.sites.get(0).add("rare", 1000);
+        cluster.runFor(2500);
+
+        SiteCount count = cluster.queryCounts("rare").get(0);
+
+        assertThat(count.watermark()).isLessThan(cluster.sites.get(0).getWatermark());
+        assertThat(count.stale()).isTrue();
+    }
+
+    private boolean isCutHeld(String siteId) {
+        return cluster.coordinator
+                .getCertificate("default", siteId)
+                .orElseThrow()
+                .limits()
+                .holdCut();
+    }
 }

@@ -3,6 +3,8 @@ package io.edgetopk.transport;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +25,20 @@ public final class Addresses {
         }
         String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
         return InetSocketAddress.createUnresolved(host, Integer.parseInt(matcher.group(3)));
+    }
+
+    /** Like {@link #parse}, for a replica's Raft address. gRPC takes that as part of a URI. */
+    public static InetSocketAddress parseRaftAddress(String text) {
+        InetSocketAddress address = parse(text);
+        try {
+            var unused = new URI(null, null, address.getHostString(), address.getPort(), null, null, null);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(
+                    "address='" + text
+                            + "' must have an IP address, or a host name of letters, digits, dots and hyphens",
+                    e);
+        }
+        return address;
     }
 
     public static String format(InetSocketAddress address) {

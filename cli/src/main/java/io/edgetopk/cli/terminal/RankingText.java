@@ -189,7 +189,8 @@ public final class RankingText {
     }
 
     static String explainEmptyRanking(TopK answer) {
-        if (answer.scope() == TopK.Scope.PREFIX) {
+        // The answer of /prefix has no scope.
+        if (answer.scope() == TopK.Scope.PREFIX || Objects.requireNonNullElse(answer.total(), 0L) > 0) {
             return "No rank is proved yet.";
         } else if (answer.sites().isEmpty() && answer.excludedSites().isEmpty()) {
             return "No events yet: no site has joined this ranking.";

@@ -87,6 +87,26 @@ class RankingViewTest {
     }
 
     @Test
+    void emptyPrefixOfCountedEventsIsNotTakenForNoEvents() {
+        var prefix = new TopK(
+                1,
+                0,
+                TopK.Status.DEGRADED,
+                Instant.EPOCH,
+                List.of(),
+                null,
+                List.of(),
+                createAnswer(1).sites(),
+                List.of(),
+                null,
+                10L,
+                null,
+                null);
+
+        assertThat(RankingText.explainEmptyRanking(prefix)).isEqualTo("No rank is proved yet.");
+    }
+
+    @Test
     void sharesTheScreenBetweenSections() {
         var site =
                 new TopK.Site("s1", 1, 7, false, true, TopK.SiteState.ACTIVE, 20, 1, Instant.EPOCH, null, null, null);

@@ -48,7 +48,7 @@ public final class AnswerHistory implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(AnswerHistory.class);
 
-    private record Catalog(Set<String> rankings, long expiryTimeMs) {}
+    private record Catalog(Set<String> rankings, boolean isComplete, long expiryTimeMs) {}
 
     private final HourFiles files;
     private final long retentionMs;
@@ -84,10 +84,12 @@ public final class AnswerHistory implements AutoCloseable {
     /**
      * Sets the rankings that exist as of a log entry. The others are deleted, and so are the answers that are older than
      * the retention both at {@code expiryTimeMs} and on this replica's clock.
+     *
+     * @param isComplete false while a rebuilt cluster may recover more rankings, during which nothing is deleted
      */
-    public void setRankings(Set<String> rankings, long expiryTimeMs, int featureLevel) {
+    public void setRankings(Set<String> rankings, boolean isComplete, long expiryTimeMs, int featureLevel) {
         files.setFeatureLevel(featureLevel);
-        catalog = new Catalog(rankings, expiryTimeMs);
+        catalog = new Catalog(rankings, isComplete, expiryTimeMs);
     }
 
     /** Stores an answer in the background, and completes once it is durable. A time that has an answer keeps it. */
@@ -119,6 +121,11 @@ public final class AnswerHistory implements AutoCloseable {
     /** Returns why this replica cannot stand in for another yet: its disk may have been empty at its start. */
     public Optional<String> findNotReadyReason() {
         return isFirstCopyDone || replica.countMembers() == 1 ? Optional.empty() : Optional.of(COPYING_REASON);
+    }
+
+    /** Returns whether the peers' files of {@code ranking} have been merged since this replica last skipped entries. */
+    public boolean isCopied(String ranking) {
+        return progress.isComplete(ranking);
     }
 
     /** Returns the reachable peers whose stored answers this replica has. */
@@ -185,7 +192,9 @@ public final class AnswerHistory implements AutoCloseable {
         if (current != null) {
             long oldestMs = Math.min(current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
             try {
-                deleteObsoleteFiles(directories, rankings, oldestMs);
+                if (current.isComplete()) {
+                    deleteObsoleteFiles(directories, rankings, oldestMs);
+                }
             } catch (IOException e) {
                 logFailure("delete obsolete history", e);
             }

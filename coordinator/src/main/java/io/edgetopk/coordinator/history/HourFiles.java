@@ -123,8 +123,11 @@ public final class HourFiles {
     /** Returns the key's point in each answer that was stored from {@code from} to {@code to}, both inclusive. */
     public KeyHistory readKeyHistory(String ranking, String key, Instant from, Instant to) throws IOException {
         var points = new ArrayList<KeyHistory.Point>();
-        for (long hourMs : listHours(ranking).subSet(from.toEpochMilli() - HOUR_MS, false, to.toEpochMilli(), true)) {
-            readFile(ranking, hourMs, file -> HourCodec.readPoints(file, key)).ifPresent(points::addAll);
+        for (long hourMs : listHours(ranking).headSet(to.toEpochMilli(), true)) {
+            if (hourMs + HOUR_MS > from.toEpochMilli()) {
+                readFile(ranking, hourMs, file -> HourCodec.readPoints(file, key))
+                        .ifPresent(points::addAll);
+            }
         }
         points.removeIf(point -> point.time().isBefore(from) || point.time().isAfter(to));
         return new KeyHistory(key, points);
@@ -217,6 +220,11 @@ public final class HourFiles {
         } catch (NoSuchFileException e) {
             return Optional.empty();
         } catch (CorruptFileException e) {
+            if (!Thread.holdsLock(this)) {
+                synchronized (this) { // Another thread may have set the file aside, or replaced it.
+                    return readFile(ranking, hourMs, decoder);
+                }
+            }
             LOG.warn("Renaming {} to *.corrupt, to copy it from a peer: {}", file, e.getMessage());
             Files.move(file, Path.of(file + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
             onFileLost.run();

@@ -1,6 +1,7 @@
 package io.edgetopk.coordinator.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.api.KeyHistory;
@@ -43,6 +44,31 @@ class HourFilesTest {
     void createFiles(@TempDir Path directory) {
         root = directory;
         files = new HourFiles(root.resolve("first"), lostFileCount::incrementAndGet);
+    }
+
+    @Test
+    void concurrentReadersSetACorruptFileAsideOnce() throws IOException {
+        Path file = root.resolve("first").resolve(RANKING).resolve("2027-01-08T10.answers");
+        storeAnswers(files, 1, 3);
+        byte[] truncated = Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1);
+        for (int round = 1; round <= 100; round++) {
+            Files.write(file, truncated);
+            IntStream.range(0, 8)
+                    .parallel()
+                    .forEach(unused -> assertThatCode(() -> files.findAnswer(RANKING, START_MS + 59 * MINUTE_MS))
+                            .doesNotThrowAnyException());
+            assertThat(lostFileCount).hasValue(round);
+        }
+    }
+
+    @Test
+    void readsAKeyFromTheEarliestTime() throws IOException {
+        NavigableMap<Long, TopK> answers = storeAnswers(files, 1, 3);
+        Instant from = Instant.ofEpochMilli(Long.MIN_VALUE);
+
+        assertThat(files.readKeyHistory(RANKING, "a", from, Instant.ofEpochMilli(answers.lastKey()))
+                        .points())
+                .hasSize(answers.size());
     }
 
     @ParameterizedTest

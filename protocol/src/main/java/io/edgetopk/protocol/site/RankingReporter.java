@@ -38,6 +38,9 @@ final class RankingReporter {
     /** On a fast link, waiting keys would otherwise keep a core building certificates. */
     private static final long MIN_BUILD_INTERVAL_MS = 50;
 
+    /** The age at which the leader flags a site as stale. */
+    private static final long MAX_COUNTED_CUT_AGE_MS = 2000;
+
     final int index;
     final CountResponder counts;
 
@@ -137,6 +140,11 @@ final class RankingReporter {
     /** Returns the latest cut. While the stream is busy, only its coverage and its event counts may be read. */
     Optional<Cut> getCut() {
         return Optional.ofNullable(cut);
+    }
+
+    /** Returns the latest cut unless it is old, as a held one becomes. A count of it would pass for a fresh one. */
+    Optional<Cut> findFreshCut(long nowMs) {
+        return getCut().filter(unused -> nowMs - sealedAtMs <= MAX_COUNTED_CUT_AGE_MS);
     }
 
     /** The ranking has shares of the routine lane, {@code routineBytes}, and of what the link carries in a tick, {@code tickBytes}. */

@@ -195,7 +195,7 @@ final class Reporter {
                     tickBytes / Math.max(1, waitingCount),
                     nowMs,
                     output);
-            ranking.getCut().ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
+            ranking.findFreshCut(nowMs).ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
             ranking.counts.takeReplies().forEach(reply -> link.sendMessage(reply, Delivery.URGENT));
         }
     }

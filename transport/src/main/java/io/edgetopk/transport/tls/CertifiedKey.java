@@ -15,8 +15,11 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey privateKey) {
     /** Reads two PEM files, and checks that they match: a half-copied renewal would otherwise only fail handshakes. */
     public static CertifiedKey load(Path certificateFile, Path keyFile) throws IOException {
         List<X509Certificate> chain = PemFiles.readCertificates(certificateFile);
-        PrivateKey key =
-                PemFiles.readPrivateKey(keyFile, chain.get(0).getPublicKey().getAlgorithm());
+        String algorithm = chain.get(0).getPublicKey().getAlgorithm();
+        if (!algorithm.equals("EC") && !algorithm.equals("RSA")) {
+            throw new IOException(certificateFile + " has a key of algorithm=" + algorithm + "; use RSA or ECDSA");
+        }
+        PrivateKey key = PemFiles.readPrivateKey(keyFile, algorithm);
         if (!isKeyOf(chain.get(0), key)) {
             throw new IOException(keyFile + " is not the key of " + certificateFile);
         }
@@ -39,12 +42,8 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey privateKey) {
 
     private static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
         try {
-            Signature signature = Signature.getInstance(
-                    switch (key.getAlgorithm()) {
-                        case "EC" -> "SHA256withECDSA";
-                        case "RSA" -> "SHA256withRSA";
-                        default -> key.getAlgorithm();
-                    });
+            Signature signature =
+                    Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
             signature.initSign(key);
             byte[] signed = signature.sign();
             signature.initVerify(certificate.getPublicKey());
