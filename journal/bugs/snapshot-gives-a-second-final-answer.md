@@ -1,6 +1,6 @@
 # A replica that installed a snapshot stored another final answer
 
-**Found by** four models that read the code. It was shown in a unit test, and not on real processes.
+**Found by** three models that read the code. It was shown in a unit test, and not on real processes.
 
 **Cause.** Each replica stores the first final answer that it applies, and replicas compare their files by time alone. A snapshot that is taken after the proof and before the period's
 transition has a later version, with other watermarks. That interval is one commit, or 5 s after an election.
