@@ -96,6 +96,23 @@ class PeriodClockTest {
         assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
     }
 
+    @Test
+    void changeOfKKeepsALostSitesCertificateOfADuePeriod() {
+        closePeriod();
+        cluster.runFor(20_000);
+        cluster.disconnect(site);
+
+        assertThat(cluster.commit(Commands.putRanking(
+                        "r", RankingDefinition.fromFields(Map.of("window", "hour", "grace", "5s", "k", 7)))))
+                .isEmpty();
+        cluster.runFor(3000);
+
+        assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
+        RankingCatalog.Entry entry =
+                cluster.coordinator.getCatalog().findClosingEntry("r").orElseThrow();
+        assertThat(cluster.coordinator.getStatus(entry).answer().k()).isEqualTo(7);
+    }
+
     private void closePeriod() {
         int version = cluster.coordinator.getCatalog().version();
         assertThat(cluster.commit(Commands.setClosings(version, new TreeMap<>(Map.of("r", period)))))

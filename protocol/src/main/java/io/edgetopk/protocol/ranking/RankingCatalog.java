@@ -201,6 +201,16 @@ public record RankingCatalog(
                 .withEntry(newVersion, new Entry(id, name + CLOSING_SUFFIX, closing, ranking.createdAtMs()));
     }
 
+    /** Gives the closing entry of the ranking {@code name} the id that it has in {@code previous}, if it is due there. */
+    public RankingCatalog withDueClosingId(String name, RankingCatalog previous) {
+        if (previous.findClosing(name).filter(Window.Closing::isDue).isEmpty()) {
+            return this;
+        }
+        Entry closing = findClosingEntry(name).orElseThrow();
+        int id = previous.findClosingEntry(name).orElseThrow().id();
+        return withEntry(version, new Entry(id, closing.name(), closing.definition(), closing.createdAtMs()));
+    }
+
     public RankingCatalog withoutRanking(int newVersion, String name) {
         List<Entry> remaining = allEntries.stream()
                 .filter(entry -> !entry.name().equals(name) && !entry.name().equals(name + CLOSING_SUFFIX))

@@ -179,7 +179,8 @@ public final class RankingRegistry {
 
     /** Returns why the command is refused, or null. */
     @Nullable
-    String putRanking(PutRanking put, int versionEra, long createdAtMs, Collection<SiteRecord> sites) {
+    String putRanking(
+            PutRanking put, int featureLevel, int versionEra, long createdAtMs, Collection<SiteRecord> sites) {
         RankingDefinition existing =
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
         RankingDefinition definition =
@@ -198,7 +199,10 @@ public final class RankingRegistry {
             return "ranking " + put.name() + " has counted an open period by other rules of time_zone="
                     + calendar.zoneId() + " than this coordinator has: delete it first";
         } else if (!definition.equals(existing)) {
-            setCatalog(catalog.withRanking(getNextVersion(versionEra), put.name(), definition, createdAtMs), sites);
+            RankingCatalog updated =
+                    catalog.withRanking(getNextVersion(versionEra), put.name(), definition, createdAtMs);
+            // A new id would discard the period's certificates, which a lost site cannot send again.
+            setCatalog(featureLevel > 3 ? updated.withDueClosingId(put.name(), catalog) : updated, sites);
         }
         return null;
     }

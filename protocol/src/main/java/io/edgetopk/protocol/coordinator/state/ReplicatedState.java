@@ -377,7 +377,7 @@ public final class ReplicatedState {
             return rankings.setClosings(change, versionEra, sites.getAll());
         }
         return command instanceof PutRanking put
-                ? rankings.putRanking(put, versionEra, createdAtMs, sites.getAll())
+                ? rankings.putRanking(put, featureLevel, versionEra, createdAtMs, sites.getAll())
                 : rankings.deleteRanking(((DeleteRanking) command).name(), versionEra);
     }
 
