@@ -42,13 +42,23 @@ final class TableHeader {
         return true;
     }
 
-    /** Returns true if the first line of a file has no name of a column, and fits the header if there is one. */
+    /**
+     * Returns true if the first line of a file is not a header of its own. It can be the rest of a row that a truncation
+     * has divided, so its number of values need not fit the current header.
+     */
     boolean isRow(byte[] line, int start, int end) {
-        List<String> rowValues = splitValues(new String(line, start, end - start, UTF_8));
-        return (text.isEmpty() || rowValues.size() == names.size())
-                && rowValues.stream()
-                        .map(this::parseName)
-                        .noneMatch(name -> keyNames.contains(name) || (!name.isEmpty() && names.contains(name)));
+        List<String> rowNames = splitValues(new String(line, start, end - start, UTF_8)).stream()
+                .map(this::parseName)
+                .toList();
+        if (rowNames.stream().anyMatch(keyNames::contains)) {
+            return false;
+        } else if (text.isEmpty()) {
+            return true;
+        }
+        boolean hasKnownName = rowNames.stream().anyMatch(name -> !name.isEmpty() && names.contains(name));
+        boolean isOtherHeader = rowNames.stream().allMatch(this::canBeName)
+                && (rowNames.size() > names.size() || (rowNames.size() == names.size() && hasKnownName));
+        return !isOtherHeader && !isLaterHeader(line, start, end);
     }
 
     void setText(String header) {

@@ -59,7 +59,7 @@ final class InputDecoder extends BulkInputStream {
         try {
             while (true) {
                 part = part == null ? openPart() : part;
-                int count = part.read(target, start, length);
+                int count = readPart(part, target, start, length);
                 if (count >= 0 || !GZIP.equals(compression)) {
                     return count;
                 }
@@ -70,9 +70,7 @@ final class InputDecoder extends BulkInputStream {
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } catch (IOException e) {
-            failure = e instanceof InvalidContentException invalid
-                    ? invalid
-                    : new InvalidContentException("the " + compression + " data is incomplete or corrupt");
+            failure = e instanceof InvalidContentException invalid ? invalid : createCorruptionError();
             throw failure;
         }
     }
@@ -84,6 +82,27 @@ final class InputDecoder extends BulkInputStream {
             part.close();
         }
         part = null;
+    }
+
+    /** The gzip decoder throws at a corruption even if the same call has decoded bytes, which are returned first. */
+    private int readPart(InputStream source, byte[] target, int start, int length) throws IOException {
+        if (!(source instanceof GzipCompressorInputStream gzip)) {
+            return source.read(target, start, length);
+        }
+        long previousCount = gzip.getBytesRead();
+        try {
+            return gzip.read(target, start, length);
+        } catch (IOException e) {
+            if (gzip.getBytesRead() == previousCount) {
+                throw e;
+            }
+            failure = createCorruptionError();
+            return (int) (gzip.getBytesRead() - previousCount);
+        }
+    }
+
+    private InvalidContentException createCorruptionError() {
+        return new InvalidContentException("the " + compression + " data is incomplete or corrupt");
     }
 
     private InputStream openPart() throws IOException {

@@ -218,7 +218,7 @@ final class LogFile implements Closeable {
         byte[] buffer = new byte[SAMPLE_SIZE];
         try (InputStream content = openContent(position.offset())) {
             while (position.offset() < endOffset && position.head().length() < headLength) {
-                // A decoder discards the bytes of the read that reaches the end of an incomplete archive.
+                // A head needs few bytes, and a decoder fills the whole buffer.
                 int length = position.offset() < SAMPLE_SIZE ? ReadPosition.FINGERPRINT_LENGTH : buffer.length;
                 int count = content.read(buffer, 0, (int) Math.min(length, endOffset - position.offset()));
                 if (count < 0) {

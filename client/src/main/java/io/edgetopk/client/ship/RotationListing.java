@@ -101,8 +101,16 @@ record RotationListing(
                 live, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
     }
 
-    /** Returns the file that {@code path} links to, which can be absent. Without a link or a readable directory, that is {@code path}. */
+    /**
+     * Returns the file that {@code path} links to, without a date in its name. It can be absent. Without a link or a readable
+     * directory, that is {@code path}.
+     */
     static Path findLinkTarget(Path path) throws IOException {
+        Path target = resolveLinks(path);
+        return target.equals(path.toAbsolutePath()) ? target : RotationNames.removeDate(target);
+    }
+
+    private static Path resolveLinks(Path path) throws IOException {
         Path target = path.toAbsolutePath();
         try {
             for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {

@@ -17,6 +17,7 @@ final class RotationNames {
 
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
+    private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}([._-]?[0-9]{2}){1,5}|[0-9]{10})\\z");
     private static final int MAX_TARGET_INDEX_LENGTH = 3;
 
     /**
@@ -57,6 +58,12 @@ final class RotationNames {
     static boolean isUnsupportedArchiveOf(Path livePath, Path other) {
         String name = removeUnsupportedExtension(other);
         return !name.equals(other.toString()) && !getSuffix(livePath, name).isEmpty();
+    }
+
+    /** Returns {@code path} without a final date or Unix time, which cronolog and rotatelogs give the current file too. */
+    static Path removeDate(Path path) {
+        Matcher matcher = DATE.matcher(String.valueOf(path.getFileName()));
+        return matcher.find() && matcher.start() > 0 ? path.resolveSibling(matcher.replaceFirst("")) : path;
     }
 
     static String removeUnsupportedExtension(Path path) {

@@ -383,11 +383,13 @@ public final class Shipper {
         }
         for (Path path : paths) {
             for (Path other : paths) {
+                Path target = targetsByPath.getOrDefault(path, path);
+                Path otherTarget = targetsByPath.getOrDefault(other, other);
                 if (RotationNames.isRotationOf(path, other)
-                        || RotationNames.isRotationOfLinkTarget(
-                                targetsByPath.getOrDefault(path, path), targetsByPath.getOrDefault(other, other))) {
+                        || RotationNames.isRotationOfLinkTarget(target, otherTarget)
+                        || (target.equals(otherTarget) && !path.equals(other))) {
                     throw new IOException("cannot follow both " + path + " and " + other
-                            + ": the second has the name of a rotation of the first, and would count twice");
+                            + ": the second is named like the first or its rotation, and would count twice");
                 }
             }
         }

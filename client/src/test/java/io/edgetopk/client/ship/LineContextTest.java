@@ -37,6 +37,24 @@ class LineContextTest extends ShipTestBase {
         assertFollowed("/a\n/b\n/c\n/d\n/e\n");
     }
 
+    /** The rest of a row that the truncation has divided, or a row with a value that is a column's name. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            che,origin          |
+            gin                 |
+            10:00,/b,origin,dc1 | /b
+            """)
+    void unusualFirstRowKeepsTheInheritedHeader(String firstLine, String firstKey) throws IOException {
+        configure("format=csv", false);
+        log.append("time,key,served_from,origin\n09:00,/a,cache,dc1\n");
+        assertFollowed("/a\n");
+        for (String text : new String[] {firstLine + "\n11:00,/c,cache,dc1\n", "12:00,/d,cache,dc1\n"}) {
+            log.rotateByCopy();
+            log.append(text);
+        }
+        assertFollowed("/a\n/c\n/d\n" + (firstKey == null ? "" : firstKey));
+    }
+
     @Test
     void copyOfAGenerationWithoutAHeaderCountsOnce() throws IOException {
         configure("format=csv&key_field=url", false);

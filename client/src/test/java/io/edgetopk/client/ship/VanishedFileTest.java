@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.client.FakeSite.Fault;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -136,13 +140,56 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed(A);
     }
 
+    /** As {@code cronolog --symlink} does. */
+    @ParameterizedTest
+    @CsvSource({"data, access.log, false", "data, access.log, true", "logs, www.log, true"})
+    void readsEachDatedFileThatALinkHasNamed(String directoryName, String name, boolean isDown) throws IOException {
+        var target = new TestLog(
+                Files.createDirectories(directory.resolve(directoryName)).resolve(name));
+        target.appendTo("-20270101", "old\n");
+        target.appendTo("-20270102", A);
+        Files.createSymbolicLink(log.getPath(""), target.getPath("-20270102"));
+        assertFollowed(A);
+        if (isDown) {
+            follower.close();
+        }
+        target.appendTo("-20270102", "rest\n");
+        target.appendTo("-20270103", B);
+        target.appendTo("-20270104", C);
+        Files.delete(log.getPath(""));
+        Files.createSymbolicLink(log.getPath(""), target.getPath("-20270104"));
+        assertFollowed(A + "rest\n" + B + C);
+    }
+
     @Test
-    void refusesALinkToARotationOfAnotherLinksTarget() throws IOException {
+    void shipsTheReadableLinesOfAnIncompleteArchive() throws IOException {
         log.append(A);
-        log.appendTo(".80", B);
+        assertFollowed(A);
+        follower.close();
+        log.rotateByRename();
+        for (int index = 0; index < 500; index++) {
+            log.append(TestLog.createLines("line " + index));
+        }
+        log.rotateByRename();
+        log.writePartialArchive(".1", ".1.gz");
+        Files.delete(log.getPath(".1"));
+        var readable = new ByteArrayOutputStream();
+        try (var input = new GZIPInputStream(Files.newInputStream(log.getPath(".1.gz")))) {
+            assertThatThrownBy(() -> input.transferTo(readable)).isInstanceOf(EOFException.class);
+        }
+        String text = readable.toString(StandardCharsets.UTF_8);
+
+        assertFollowed(A + text.substring(0, text.lastIndexOf('\n') + 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', .80", "'', -20270101", "-20270102, -20270101"})
+    void refusesALinkToARotationOfAnotherLinksTarget(String suffix, String otherSuffix) throws IOException {
+        log.appendTo(suffix, A);
+        log.appendTo(otherSuffix, B);
         List<Path> links = List.of(
-                Files.createSymbolicLink(directory.resolve("main.log"), log.getPath("")),
-                Files.createSymbolicLink(directory.resolve("admin.log"), log.getPath(".80")));
+                Files.createSymbolicLink(directory.resolve("main.log"), log.getPath(suffix)),
+                Files.createSymbolicLink(directory.resolve("admin.log"), log.getPath(otherSuffix)));
         shipper.requestStop();
         assertThatThrownBy(() -> shipper.followFiles(links)).hasMessageContaining("would count twice");
     }
