@@ -54,12 +54,19 @@ final class LinkTransition {
         finishTargets(pendingPaths.subList(0, pendingPaths.indexOf(path)));
     }
 
-    /** Ships the targets that the link has had before it returned to the log of {@code follower}. */
-    void finishPendingTargets(LinkTargets targets, FileFollower follower, BatchSender sender) throws IOException {
-        List<Path> pendingPaths = targets.listPendingPaths();
+    /** Ships {@code pendingPaths}, the targets that the link has had before it returned to the log of {@code follower}. */
+    void finishPendingTargets(LinkTargets targets, List<Path> pendingPaths, FileFollower follower, BatchSender sender)
+            throws IOException {
         cursors = convertForOtherTarget(follower.listCursors());
         format = sender.getFormat();
-        finishTargets(pendingPaths);
+        // Two directories can link to one file, which the follower goes on reading.
+        var otherPaths = new ArrayList<Path>();
+        for (Path path : pendingPaths) {
+            if (!follower.isFollowingFile(path)) {
+                otherPaths.add(path);
+            }
+        }
+        finishTargets(otherPaths);
         targets.removePendingPaths(pendingPaths);
     }
 

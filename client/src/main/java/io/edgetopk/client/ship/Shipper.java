@@ -162,7 +162,7 @@ public final class Shipper {
                     transition.configureFollower(follower, sender);
                     finishFollowing(follower, sender);
                     targets.saveFollowedPath(path);
-                    transition.finishPendingTargets(targets, follower, sender);
+                    transition.finishPendingTargets(targets, targets.listPendingPaths(), follower, sender);
                 });
     }
 
@@ -289,6 +289,9 @@ public final class Shipper {
             long waitNs = factory.settings().rotationWait().toNanos();
             while (!isStopped) {
                 long pollStartNs = System.nanoTime();
+                // The link can move on while the poll waits for the site, so only these targets precede its
+                // observation.
+                List<Path> earlierPaths = targets.listPendingPaths();
                 Path target = targets.getLink().findExistingTarget();
                 Path nextPath = target == null || claimedPaths.contains(target) ? null : target;
                 if (nextPath != null) {
@@ -309,8 +312,9 @@ public final class Shipper {
                         && nextPath == null
                         && target != null
                         && !isBehind
-                        && !targets.listPendingPaths().isEmpty()) {
-                    transition.finishPendingTargets(targets, follower, sender);
+                        && !earlierPaths.isEmpty()
+                        && target.equals(targets.getLink().findExistingTarget())) {
+                    transition.finishPendingTargets(targets, earlierPaths, follower, sender);
                 }
                 backlogSizes.put(path, follower.getBacklogSize());
                 // If the directory was replaced by a link to itself, path leads to the same log as nextPath.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.SiteClient;
 import java.io.IOException;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -262,13 +264,7 @@ class DirectoryLinkTest extends ShipTestBase {
             appendAndFollow(A);
         }
         site.setAvailable(false);
-        var client = new SiteClient(
-                site.getUrl(),
-                ClientOptions.builder().retryTimeout(Duration.ofHours(1)).build());
-        shipper = new Shipper(
-                client,
-                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), rotationWait, false, notices::add));
-        FutureTask<Void> run = startShipper(List.of(link));
+        FutureTask<Void> run = startFollowingWithRetries();
         waitForSavedTarget();
         for (String lines : List.of(B, C)) {
             moveLink(link, Files.createDirectory(directory.resolve(lines.substring(0, 1))));
@@ -279,6 +275,63 @@ class DirectoryLinkTest extends ShipTestBase {
         waitForLines(run, A + B + C);
         stopFollowing(run);
         assertCounted(A + B + C);
+    }
+
+    @Test
+    void copyThatTheLinkMovesToDuringABlockedPollCountsOnce() throws Exception {
+        rotationWait = Duration.ZERO;
+        link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
+        log.append(A);
+        FutureTask<Void> run = startFollowingWithRetries();
+        waitForLines(run, A);
+        var refusalCount = new AtomicInteger();
+        site.setFaults(() -> {
+            refusalCount.incrementAndGet();
+            return FakeSite.Fault.REFUSE;
+        });
+        for (String lines : List.of(B, C)) { // The first batch is in flight, and the second blocks the poll.
+            log.append(lines);
+            int minCount = refusalCount.get() + 3;
+            await().atMost(Duration.ofSeconds(50)).until(() -> refusalCount.get() >= minCount);
+        }
+        log.append("backlog\n");
+        Path next = Files.createDirectory(directory.resolve("next"));
+        new TestLog(Files.copy(log.getPath(""), next.resolve("access.log"))).append("next\n");
+        moveLink(link, next);
+        waitForSavedTarget();
+        site.setFaults(() -> FakeSite.Fault.NONE);
+        waitForLines(run, "next\n");
+        new TestLog(next.resolve("access.log")).append("last\n");
+        waitForLines(run, "last\n");
+        stopFollowing(run);
+        assertCounted(A + B + C + "backlog\nnext\nlast\n");
+    }
+
+    @Test
+    void busyLogThatTwoTargetsShareCountsOnceAfterARollback() throws Exception {
+        rotationWait = Duration.ofSeconds(1);
+        Path first = Files.createDirectory(directory.resolve("first"));
+        Path second = Files.createDirectory(directory.resolve("second"));
+        Files.createSymbolicLink(first.resolve("access.log"), log.getPath(""));
+        Files.createSymbolicLink(second.resolve("access.log"), log.getPath(""));
+        link = Files.createSymbolicLink(directory.resolve("current"), first);
+        log.useSystemClock();
+        log.append(A);
+        FutureTask<Void> run = startFollowing();
+        waitForLines(run, A);
+        var expected = new StringBuilder(A);
+        for (int index = 0; index < 3000; index++) {
+            if (index == 100 || index == 400) {
+                moveLink(link, index == 100 ? second : first);
+            }
+            log.append("line " + index + "\n");
+            expected.append("line ").append(index).append('\n');
+            Thread.sleep(1);
+        }
+        waitForLines(run, "line 2999\n");
+        stopFollowing(run);
+        assertThat(site.getKeys()).doesNotHaveDuplicates().hasSize((int)
+                expected.toString().lines().count());
     }
 
     @Test
@@ -402,6 +455,16 @@ class DirectoryLinkTest extends ShipTestBase {
     private FutureTask<Void> startFollowing(List<Path> directories) {
         configure("format=keys", startsAtEnd);
         return startShipper(directories);
+    }
+
+    private FutureTask<Void> startFollowingWithRetries() {
+        var client = new SiteClient(
+                site.getUrl(),
+                ClientOptions.builder().retryTimeout(Duration.ofHours(1)).build());
+        shipper = new Shipper(
+                client,
+                new ShipSettings(TestLog.KEYS_FORMAT, directory.resolve("state"), rotationWait, false, notices::add));
+        return startShipper(List.of(link));
     }
 
     private FutureTask<Void> startShipper(List<Path> directories) {
