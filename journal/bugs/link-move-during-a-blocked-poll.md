@@ -5,9 +5,11 @@
 **Cause.** The follower observed the link, and then polled, which blocks while the site is unavailable. Another thread recorded the new target meanwhile. With its old observation, the follower took
 that for a target which the link had already left, shipped it, and then read the same lines from its own log.
 
-**Fix.** Only targets that were recorded before the observation are shipped in that way, and only if the link still names this log. The same mistake had a second form: a target that the link
-really has left can lead to the followed file itself. Such a target is skipped.
+**Fix.** Only targets that were recorded before the observation are shipped in that way, and only if the link still names this log.
+
+**A wrong guess.** I also skipped a left target that leads to the followed file itself, and could not make a test fail without that: such a target is shipped only once it has been idle for
+`--rotation-wait`. The skip was removed.
 
 **Cost.** None.
 
-**Tests.** `DirectoryLinkTest.copyThatTheLinkMovesToDuringABlockedPollCountsOnce` and `busyLogThatTwoTargetsShareCountsOnceAfterARollback`.
+**Test.** `DirectoryLinkTest.copyThatTheLinkMovesToDuringABlockedPollCountsOnce`.

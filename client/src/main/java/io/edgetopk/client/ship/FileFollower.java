@@ -147,11 +147,6 @@ final class FileFollower implements Closeable {
         } while (needsResolution);
     }
 
-    /** Returns whether {@code other} links to the same file as the followed path, which can be absent during a rotation. */
-    boolean isFollowingFile(Path other) throws IOException {
-        return RotationListing.findLinkTarget(other).equals(RotationListing.findLinkTarget(path));
-    }
-
     /** Returns whether the last poll shipped a chunk of each open file, rather than only resolving a rotation. */
     boolean hasPolledAllFiles() {
         return hasPolledAllFiles;

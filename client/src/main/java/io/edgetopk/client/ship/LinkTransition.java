@@ -59,14 +59,7 @@ final class LinkTransition {
             throws IOException {
         cursors = convertForOtherTarget(follower.listCursors());
         format = sender.getFormat();
-        // Two directories can link to one file, which the follower goes on reading.
-        var otherPaths = new ArrayList<Path>();
-        for (Path path : pendingPaths) {
-            if (!follower.isFollowingFile(path)) {
-                otherPaths.add(path);
-            }
-        }
-        finishTargets(otherPaths);
+        finishTargets(pendingPaths);
         targets.removePendingPaths(pendingPaths);
     }
 

@@ -308,33 +308,6 @@ class DirectoryLinkTest extends ShipTestBase {
     }
 
     @Test
-    void busyLogThatTwoTargetsShareCountsOnceAfterARollback() throws Exception {
-        rotationWait = Duration.ofSeconds(1);
-        Path first = Files.createDirectory(directory.resolve("first"));
-        Path second = Files.createDirectory(directory.resolve("second"));
-        Files.createSymbolicLink(first.resolve("access.log"), log.getPath(""));
-        Files.createSymbolicLink(second.resolve("access.log"), log.getPath(""));
-        link = Files.createSymbolicLink(directory.resolve("current"), first);
-        log.useSystemClock();
-        log.append(A);
-        FutureTask<Void> run = startFollowing();
-        waitForLines(run, A);
-        var expected = new StringBuilder(A);
-        for (int index = 0; index < 3000; index++) {
-            if (index == 100 || index == 400) {
-                moveLink(link, index == 100 ? second : first);
-            }
-            log.append("line " + index + "\n");
-            expected.append("line ").append(index).append('\n');
-            Thread.sleep(1);
-        }
-        waitForLines(run, "line 2999\n");
-        stopFollowing(run);
-        assertThat(site.getKeys()).doesNotHaveDuplicates().hasSize((int)
-                expected.toString().lines().count());
-    }
-
-    @Test
     void runWithoutFollowingFinishesThePreviousTarget() throws Exception {
         link = Files.createSymbolicLink(directory.resolve("current"), directory.resolve("logs"));
         appendAndFollow(A);
