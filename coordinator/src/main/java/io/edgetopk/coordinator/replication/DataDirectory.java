@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -42,6 +41,10 @@ final class DataDirectory implements Closeable {
     }
 
     Path getRaftDirectory() {
+        return getRaftDirectory(root);
+    }
+
+    static Path getRaftDirectory(Path root) {
         return root.resolve("raft");
     }
 
@@ -55,10 +58,9 @@ final class DataDirectory implements Closeable {
         if (!Files.exists(getRaftDirectory())) {
             return;
         }
-        try (var paths = Files.walk(getRaftDirectory(), FileVisitOption.FOLLOW_LINKS)) {
-            for (Path segment : paths.filter(path -> path.toFile().getName().startsWith("log_"))
-                    .toList()) {
-                FileSync.rewriteFile(segment);
+        for (Path path : FileSync.listTree(getRaftDirectory())) {
+            if (path.toFile().getName().startsWith("log_")) {
+                FileSync.rewriteFile(path);
             }
         }
     }

@@ -65,6 +65,6 @@ final class DiskSpaceMonitor {
     }
 
     private String describeSpace() {
-        return (freeBytes >> 20) + " MiB are free in " + directory;
+        return (freeBytes >> 20) + " MiB are free in " + directory + ", or on the volume of its directory raft";
     }
 }

@@ -6,6 +6,8 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 
 final class FileSync {
     private FileSync() {}
@@ -29,10 +31,21 @@ final class FileSync {
         if (!Files.exists(directory)) {
             return;
         }
-        try (var paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path path : paths.toList()) {
-                syncPath(path);
+        for (Path path : listTree(directory)) {
+            syncPath(path);
+        }
+    }
+
+    /** Lists {@code directory}, which can link to the root of a volume, and everything in it but {@code lost+found}. */
+    static List<Path> listTree(Path directory) throws IOException {
+        var paths = new ArrayList<>(List.of(directory));
+        try (var children = Files.newDirectoryStream(directory, child -> !child.endsWith("lost+found"))) {
+            for (Path child : children) {
+                try (var descendants = Files.walk(child, FileVisitOption.FOLLOW_LINKS)) {
+                    descendants.forEach(paths::add);
+                }
             }
         }
+        return paths;
     }
 }

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,17 @@ final class QuotaProbe implements LongSupplier {
     QuotaProbe(Path directory, LongSupplier clockMs) {
         this.directory = directory;
         this.clockMs = clockMs;
+    }
+
+    /** Returns the lower free space of {@code dataDirectory} and of its Raft directory, which can link to another volume. */
+    static LongSupplier createForReplica(Path dataDirectory, LongSupplier clockMs) {
+        var dataProbe = new QuotaProbe(dataDirectory, clockMs);
+        Path raftDirectory = DataDirectory.getRaftDirectory(dataDirectory);
+        if (!Files.isSymbolicLink(raftDirectory)) {
+            return dataProbe;
+        }
+        var raftProbe = new QuotaProbe(raftDirectory, clockMs);
+        return () -> Math.min(dataProbe.getAsLong(), raftProbe.getAsLong());
     }
 
     /** Waits only for the first probe, which must precede the first write of the log. */

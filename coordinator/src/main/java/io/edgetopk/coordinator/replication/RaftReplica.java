@@ -90,7 +90,7 @@ public final class RaftReplica implements Closeable {
                 stateMachine,
                 details,
                 List.of(),
-                new QuotaProbe(settings.dataDirectory(), MonotonicClock::getNowMs));
+                QuotaProbe.createForReplica(settings.dataDirectory(), MonotonicClock::getNowMs));
     }
 
     /** @param interceptors see each request from a peer before the restart gate does */

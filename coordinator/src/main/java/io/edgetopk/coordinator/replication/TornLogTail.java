@@ -2,7 +2,6 @@ package io.edgetopk.coordinator.replication;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -41,8 +40,8 @@ final class TornLogTail {
     static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
             throws IOException {
         long endIndex = -1;
-        try (var files = Files.walk(raftDirectory, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path segment : files.filter(TornLogTail::isOpenSegment).toList()) {
+        for (Path segment : FileSync.listTree(raftDirectory)) {
+            if (isOpenSegment(segment)) {
                 long nextIndex = truncateSegment(segment, maxEntrySize, committedIndex);
                 endIndex = Math.max(endIndex, nextIndex - 1);
                 // Ratis would keep the segment, and could never append after the gap.
@@ -54,9 +53,8 @@ final class TornLogTail {
             }
         }
         // An open segment can also be empty or missing.
-        try (var files = Files.walk(raftDirectory, FileVisitOption.FOLLOW_LINKS)) {
-            endIndex = Math.max(
-                    endIndex, files.mapToLong(TornLogTail::parseEndIndex).max().orElse(-1));
+        for (Path file : FileSync.listTree(raftDirectory)) {
+            endIndex = Math.max(endIndex, parseEndIndex(file));
         }
         if (endIndex < committedIndex) {
             throw new IOException("the Raft log in " + raftDirectory + " is damaged: it ends at index=" + endIndex

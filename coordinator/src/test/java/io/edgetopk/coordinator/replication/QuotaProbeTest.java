@@ -23,4 +23,13 @@ class QuotaProbeTest {
 
         await().atMost(TestGroup.TIMEOUT).until(() -> probe.getAsLong() > 0);
     }
+
+    @Test
+    void measuresTheVolumeOfALinkedRaftDirectory(@TempDir Path directory) throws IOException {
+        assertThat(QuotaProbe.createForReplica(directory, () -> 0).getAsLong()).isPositive();
+
+        Files.createSymbolicLink(directory.resolve("raft"), Path.of("/proc")); // It has no free space.
+
+        assertThat(QuotaProbe.createForReplica(directory, () -> 0).getAsLong()).isZero();
+    }
 }

@@ -115,6 +115,17 @@ class TornLogTailTest {
         assertThat(group.readValues("a")).containsExactly("synced");
     }
 
+    /** Only root may read that directory. The test can run as root, so a cycle makes it unreadable. */
+    @Test
+    void replicaStartsWithLostAndFoundInItsRaftVolume() throws IOException {
+        Path lostAndFound = Files.createDirectory(group.getDataDirectory("a").resolve("raft/lost+found"));
+        Files.createSymbolicLink(lostAndFound.resolve("cycle"), lostAndFound);
+
+        group.startReplica("a");
+
+        assertThat(group.readValues("a")).containsExactly("synced");
+    }
+
     /** Opening it again would fail here, as it does in a process without a free descriptor. */
     @Test
     void commitMarkIsWrittenWithoutOpeningItsFile(@TempDir Path directory) throws IOException {
