@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.ranking.ZoneRuleUpdates;
 import java.time.Duration;
@@ -131,8 +132,9 @@ final class PeriodCloser {
                 .flatMap(rules -> ZoneRuleUpdates.findUpdate(calendar, rules, nowMs + RULES_DELAY_MS))
                 .filter(unused -> environment.isZoneDatabaseShared()
                         && state.sites().stream()
-                                .filter(site -> ranking.view().definition().selectsSite(site.labels()))
-                                .allMatch(site -> site.reachable() || site.state() == Answer.SiteState.RETIRED));
+                                .filter(site -> !site.reachable())
+                                .map(RegisteredSite::id)
+                                .noneMatch(PeriodHistory.listActiveSites(state, ranking)::contains));
     }
 
     private Optional<Window.Closing> advanceDuePeriod(

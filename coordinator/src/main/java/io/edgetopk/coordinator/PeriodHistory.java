@@ -8,11 +8,13 @@ import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Stores and finds the answers of calendar periods. A final answer is stored at its period's last millisecond, and any
@@ -117,15 +119,19 @@ final class PeriodHistory {
     }
 
     static List<String> listActiveSites(AppliedState state, PublishedRanking ranking) {
-        // A rebuilt cluster does not know the labels of a site that has not connected, so every ranking lists it.
-        Set<String> listedIds = Optional.ofNullable(ranking.view().answer()).stream()
+        // The answer also lists a site that has lost the labels, and one whose labels a rebuilt cluster does not know.
+        Set<String> listedIds = Stream.of(
+                        ranking.view().answer(), ranking.view().prefixAnswer())
+                .filter(Objects::nonNull)
                 .flatMap(answer -> answer.sites().stream())
+                .filter(site -> site.state() != Answer.SiteState.RETIRED)
                 .map(Answer.Site::id)
                 .collect(Collectors.toSet());
         return state.sites().stream()
                 .filter(site -> site.state() != Answer.SiteState.RETIRED)
                 .filter(site -> ranking.view().definition().selectsSite(site.labels())
-                        || (!site.hasLog() && (!state.isCatalogKnown() || listedIds.contains(site.id()))))
+                        || listedIds.contains(site.id())
+                        || (!site.hasLog() && !state.isCatalogKnown()))
                 .map(RegisteredSite::id)
                 .toList();
     }

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodCloserTest implements PeriodCloser.Environment {
     private static final Window.Calendar HOUR = new Window.Calendar(Window.Period.HOUR, ZoneId.of("UTC"));
@@ -207,8 +209,13 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         assertThat(commands).isEmpty();
     }
 
-    @Test
-    void newRulesOfTheZoneAreProposedOnceEveryReplicaHasThemAndEverySiteIsReachable() {
+    /** No site has the label, so only the answer shows that the ranking has the site. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newRulesOfTheZoneAreProposedOnceEveryReplicaHasThemAndEverySiteIsReachable(boolean isRegional) {
+        if (isRegional) {
+            states.definition = RankingDefinition.fromFields(Map.of("window", "hour", "sites", Map.of("region", "eu")));
+        }
         var outdated = new Window.Calendar(
                 Window.Period.HOUR, "UTC", ZoneOffset.of("+02:00").getRules(), HOUR.graceMs());
         states.definition = states.definition.withWindow(outdated);

@@ -43,7 +43,7 @@ final class ConfirmationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void siteLeavesARankingOnlyAfterASlowReportIsProved(boolean hasReportedBefore) {
+    void siteWithoutTheLabelsCompletesASlowReport(boolean hasReportedBefore) {
         cluster.checksRestoredReplica = false;
         original.labels.put("region", "eu");
         cluster.restart(original);

@@ -110,6 +110,8 @@ final class ScenarioInterpreter {
             String[] parts = argument.split("=", 2);
             if (parts[0].equals("sites")) {
                 options.put(parts[0], parseLabels(List.of(parts[1].split(",", -1))));
+            } else if (parts[0].equals("exact_counts")) {
+                options.put(parts[0], Boolean.valueOf(parts[1]));
             } else {
                 options.put(parts[0], parts[1].matches("[0-9]+") ? Integer.valueOf(parts[1]) : parts[1]);
             }

@@ -12,6 +12,7 @@ import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.MergeSource;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.StoreTask;
 import io.edgetopk.protocol.site.TaskRunner;
@@ -197,10 +198,10 @@ final class TestCluster {
             if (!ranking.definition().projection().conditions().isEmpty()) {
                 return; // The recount applies no conditions.
             }
-            checkAnswer(name, ranking.answer());
-            checkAnswer(name + "/reachable", ranking.reachableAnswer());
-            checkAnswer(name + "/prefix", ranking.prefixAnswer());
-            checkAnswer(name + "/current", ranking.currentAnswer());
+            checkAnswer(name, ranking.answer(), ranking.definition());
+            checkAnswer(name + "/reachable", ranking.reachableAnswer(), ranking.definition());
+            checkAnswer(name + "/prefix", ranking.prefixAnswer(), ranking.definition());
+            checkAnswer(name + "/current", ranking.currentAnswer(), ranking.definition());
         });
         return coordinator.getLastCommandError();
     }
@@ -337,7 +338,7 @@ final class TestCluster {
         events.computeIfAbsent(nowMs + delayMs, unused -> new ArrayDeque<>()).add(event);
     }
 
-    private void checkAnswer(String resource, Answer answer) {
+    private void checkAnswer(String resource, Answer answer, RankingDefinition definition) {
         Answer previous = lastAnswers.get(resource);
         if (answer == null || answer.equals(previous)) {
             return;
@@ -348,7 +349,7 @@ final class TestCluster {
                 .map(site -> sites.stream()
                         .filter(process ->
                                 process.id.equals(site.id()) || site.id().equals("log-%016x".formatted(process.logId)))
-                        .flatMap(process -> process.recount(site).stream())
+                        .flatMap(process -> process.recount(site, definition).stream())
                         .findFirst()
                         .orElseThrow())
                 .toList();

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.JournalStore;
@@ -25,10 +26,11 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** One process of a site of a {@link TestCluster}, with its log in memory. Every ranking counts every event. */
+/** One process of a site of a {@link TestCluster}, with its log in memory. Every ranking counts every event that has its labels. */
 final class TestSite implements SiteLog, JournalStore {
     /** {@code count} events of one key, the last of which has the position {@code watermark}. */
-    private record Events(Key key, long count, long timeMs, long watermark, long incarnationId) {}
+    private record Events(
+            Key key, long count, long timeMs, long watermark, long incarnationId, Map<String, String> labels) {}
 
     /** What the log holds of one ranking. */
     private record Adoption(long first, long windowStartMs) {}
@@ -134,7 +136,8 @@ final class TestSite implements SiteLog, JournalStore {
                     count,
                     protocol.getEventTimeMs(readClockMs(clusterEpochMs.getAsLong() - TestCluster.START_EPOCH_MS)),
                     getWatermark() + count,
-                    incarnationId));
+                    incarnationId,
+                    registration == null ? Map.of() : Map.copyOf(registration.labels())));
         }
     }
 
@@ -144,9 +147,10 @@ final class TestSite implements SiteLog, JournalStore {
     }
 
     /** Returns the counts that {@code shown} describes, if this process has sealed a cut at its watermark. */
-    Optional<MapCut> recount(Answer.Site shown) {
+    Optional<MapCut> recount(Answer.Site shown, RankingDefinition definition) {
         return Optional.ofNullable(sealedEvents.get(shown.watermark()))
-                .map(covered -> new MapCut(countEvents(covered, new Adoption(shown.first(), shown.windowStartMs()))));
+                .map(covered -> new MapCut(countEvents(
+                        selectEvents(covered, definition), new Adoption(shown.first(), shown.windowStartMs()))));
     }
 
     @Override
@@ -214,18 +218,21 @@ final class TestSite implements SiteLog, JournalStore {
         if (!ranking.definition().projection().conditions().isEmpty()) {
             return createFilteredCut(adoption);
         }
-        Map<Key, Long> counts = countEvents(events, adoption);
+        List<Events> selected = selectEvents(events, ranking.definition());
+        Map<Key, Long> counts = countEvents(selected, adoption);
         List<TestSite> sources = unmergedRankingNames.contains(ranking.name()) ? List.of() : mergedSites;
         sources.forEach(merged -> merged.sealedEvents.put(merged.getWatermark(), List.copyOf(merged.events)));
-        sources.forEach(merged -> merged.events.forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
+        sources.forEach(merged -> selectEvents(merged.events, ranking.definition())
+                .forEach(added -> counts.merge(added.key(), added.count(), Long::sum)));
         Window window = ranking.definition().window();
-        long windowEndMs = events.stream()
+        long windowEndMs = selected.stream()
                 .filter(added -> !window.isAllTime() && added.watermark() >= adoption.first())
                 .mapToLong(added -> window.getPaneEndMs(added.timeMs()))
                 .reduce(adoption.windowStartMs(), Math::max);
-        long progress = getWatermark()
-                - adoption.first()
-                + 1
+        long progress = selected.stream()
+                        .filter(added -> added.watermark() >= adoption.first())
+                        .mapToLong(Events::count)
+                        .sum()
                 + sources.stream().mapToLong(TestSite::getWatermark).sum();
         return new MapCut(
                 counts,
@@ -269,6 +276,12 @@ final class TestSite implements SiteLog, JournalStore {
 
     private long readEpochMs() {
         return clusterEpochMs.getAsLong() + epochOffsetMs;
+    }
+
+    private static List<Events> selectEvents(List<Events> events, RankingDefinition definition) {
+        return events.stream()
+                .filter(added -> definition.selectsSite(added.labels()))
+                .toList();
     }
 
     private static Map<Key, Long> countEvents(List<Events> events, Adoption adoption) {

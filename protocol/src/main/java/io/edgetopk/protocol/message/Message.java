@@ -8,6 +8,7 @@ import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public sealed interface Message {
      * @param versionEra for a rebuilt cluster: every version that was published so far belongs to an earlier era
      * @param catalog for a rebuilt cluster
      * @param labels they select the rankings of the session
+     * @param retainedCountsIds from version 4 on, the session's other rankings: earlier labels selected them, and the log has their counts
      */
     record Hello(
             int minWireVersion,
@@ -49,7 +51,8 @@ public sealed interface Message {
             int linkBytesPerSecond,
             int versionEra,
             RankingCatalog catalog,
-            SortedMap<String, String> labels)
+            SortedMap<String, String> labels,
+            Set<Integer> retainedCountsIds)
             implements Message {
         public StreamId getStreamId(int rankingId) {
             return new StreamId(incarnationId, streamNumbers.getOrDefault(rankingId, 0));
@@ -62,7 +65,7 @@ public sealed interface Message {
      * @param sessionNumber increases for as long as the replica runs
      * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
      * @param versionEra for the site to save, and to repeat in its hellos
-     * @param streams one for each entry of {@code catalog} that the labels of the hello select
+     * @param streams one for each entry of {@code catalog} that the hello selects
      */
     record Resume(
             long term,
@@ -97,9 +100,8 @@ public sealed interface Message {
      * Site to leader, in a session: asks it to commit that this process is the site's latest. From version 4 on.
      *
      * @param sequence increases with each cause for asking
-     * @param leavingRankingIds the rankings that must have the site's last certificate first, because it will change its labels
      */
-    record ConfirmationRequest(long sequence, List<Integer> leavingRankingIds) implements Message {}
+    record ConfirmationRequest(long sequence) implements Message {}
 
     /** Leader to site: the {@link ConfirmationRequest} with this {@code sequence} is committed. */
     record Confirmation(long sequence) implements Message {}
@@ -141,7 +143,7 @@ public sealed interface Message {
     /**
      * Leader to site: the rankings have changed.
      *
-     * @param streams one for each entry of {@code catalog} that the site's labels select and the session lacks
+     * @param streams one for each entry of {@code catalog} that the hello selects and the session lacks
      * @param sentAtMs on the leader's monotonic clock; 0 below version 4
      */
     record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long sentAtMs) implements Message {

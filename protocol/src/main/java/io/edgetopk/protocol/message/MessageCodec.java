@@ -35,6 +35,7 @@ import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -156,7 +157,6 @@ public final class MessageCodec {
         } else if (message instanceof ConfirmationRequest request) {
             writer.writeEnum(Type.CONFIRMATION_REQUEST);
             writer.writeUnsigned(request.sequence());
-            writer.writeList(request.leavingRankingIds(), writer::writeUnsigned);
         } else if (message instanceof Confirmation confirmation) {
             writer.writeEnum(Type.CONFIRMATION);
             writer.writeUnsigned(confirmation.sequence());
@@ -203,8 +203,7 @@ public final class MessageCodec {
                         checkRange("total", reader.readUnsigned(), 0, Coverage.MAX_PROGRESS));
             case CONFIRMATION_REQUEST -> {
                 checkRange("wire version of a confirmation request", version, 4, FormatVersion.LATEST);
-                yield new ConfirmationRequest(
-                        reader.readUnsigned(), reader.readList(() -> reader.readInt("ranking id")));
+                yield new ConfirmationRequest(reader.readUnsigned());
             }
             case CONFIRMATION -> new Confirmation(reader.readUnsigned());
             case MERGE_REQUEST ->
@@ -254,6 +253,9 @@ public final class MessageCodec {
         writer.writeUnsigned(hello.versionEra());
         hello.catalog().write(writer, hello.minWireVersion());
         Labels.writeLabels(writer, hello.labels());
+        if (hello.minWireVersion() > 3) {
+            RankingCatalog.writeCountsIds(writer, hello.retainedCountsIds());
+        }
     }
 
     private static Hello readHello(BitReader reader) {
@@ -282,7 +284,8 @@ public final class MessageCodec {
                 linkBytesPerSecond,
                 reader.readInt("versionEra", 0, VersionEra.MAX),
                 RankingCatalog.read(reader, minVersion),
-                Labels.readLabels(reader));
+                Labels.readLabels(reader),
+                minVersion > 3 ? RankingCatalog.readCountsIds(reader) : Set.of());
     }
 
     private static void writeResume(BitWriter writer, Resume resume, int version) {

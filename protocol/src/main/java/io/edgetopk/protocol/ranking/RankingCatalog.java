@@ -12,8 +12,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The rankings of a cluster. The replicated state holds it, and each site saves a copy, from which a cluster that has
@@ -69,6 +71,11 @@ public record RankingCatalog(
         public int getCountsId() {
             return definition.window() instanceof Window.Closing closing ? closing.countsId() : id;
         }
+
+        /** A site stays in a ranking whose labels it has lost, so that its earlier events stay counted. */
+        public boolean includesSite(Map<String, String> labels, Set<Integer> retainedCountsIds) {
+            return definition.selectsSite(labels) || retainedCountsIds.contains(getCountsId());
+        }
     }
 
     public RankingCatalog {
@@ -119,10 +126,15 @@ public record RankingCatalog(
                 0, List.of(new Entry(builtIn.id(), builtIn.name(), builtIn.definition(), createdAtMs)), true);
     }
 
-    /** Returns the rankings that a site with {@code labels} counts and reports. */
+    /** Returns the rankings that count the new events of a site with {@code labels}. */
     public RankingCatalog selectForSite(Map<String, String> labels) {
+        return selectForSite(labels, Set.of());
+    }
+
+    /** Returns the rankings that a site reports: those that select {@code labels}, and those of {@code retainedCountsIds}. */
+    public RankingCatalog selectForSite(Map<String, String> labels, Set<Integer> retainedCountsIds) {
         List<Entry> selected = allEntries.stream()
-                .filter(entry -> entry.definition().selectsSite(labels))
+                .filter(entry -> entry.includesSite(labels, retainedCountsIds))
                 .toList();
         return new RankingCatalog(version, selected, builtInFollowsOptions);
     }
@@ -244,6 +256,14 @@ public record RankingCatalog(
         }
         return new RankingCatalog(version, entries, reader.readBoolean())
                 .withMerges(formatVersion > 3 ? reader.readList(() -> RegisteredMerge.read(reader)) : List.of());
+    }
+
+    public static void writeCountsIds(BitWriter writer, Set<Integer> countsIds) {
+        writer.writeList(new TreeSet<>(countsIds), writer::writeUnsigned);
+    }
+
+    public static Set<Integer> readCountsIds(BitReader reader) {
+        return Set.copyOf(reader.readList(() -> reader.readInt("counts id")));
     }
 
     private RankingCatalog withEntry(int newVersion, Entry entry) {

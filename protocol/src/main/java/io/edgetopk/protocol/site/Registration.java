@@ -5,7 +5,10 @@ import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 
 /**
  * What a site saves of the coordinator's answer to its hello.
@@ -13,7 +16,8 @@ import java.util.SortedMap;
  * @param diverged true if the log lacks events that the site has certified
  * @param versionEra the {@link VersionEra} in which a rebuilt cluster must continue, or 0 if none is known
  * @param catalog all rankings of the cluster, for a rebuild
- * @param labels the site's, which select the rankings that the log counts
+ * @param labels the site's, which select the rankings that count its new events
+ * @param retainedCountsIds the rankings that earlier labels selected. The log keeps their counts, and adds no event to them.
  */
 public record Registration(
         long clusterId,
@@ -21,13 +25,14 @@ public record Registration(
         boolean diverged,
         int versionEra,
         RankingCatalog catalog,
-        SortedMap<String, String> labels) {
+        SortedMap<String, String> labels,
+        Set<Integer> retainedCountsIds) {
     /** No cluster has this id, with which format version 2 starts. It precedes the number of any later version. */
     private static final long VERSION_MARKER = 0;
 
     /** Creates the registration of a site without labels. */
     public Registration(long clusterId, int generation, boolean diverged, int versionEra, RankingCatalog catalog) {
-        this(clusterId, generation, diverged, versionEra, catalog, Labels.NONE);
+        this(clusterId, generation, diverged, versionEra, catalog, Labels.NONE, Set.of());
     }
 
     /** Creates a registration of format version 1. */
@@ -35,15 +40,25 @@ public record Registration(
         this(clusterId, generation, diverged, 0, RankingCatalog.INITIAL);
     }
 
-    /** Returns the rankings that the log counts. */
+    /** Returns the rankings whose counts the log has. */
     public RankingCatalog getCountedRankings() {
-        return catalog.selectForSite(labels);
+        return catalog.selectForSite(labels, retainedCountsIds);
+    }
+
+    /** Returns the counts ids of the log's rankings that do not select {@code newLabels}. */
+    public Set<Integer> findRetainedCountsIds(Map<String, String> newLabels) {
+        return getCountedRankings().allEntries().stream()
+                .filter(entry -> !entry.definition().selectsSite(newLabels))
+                .map(RankingCatalog.Entry::getCountsId)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Uses the oldest format version that keeps all fields. */
     public byte[] toBytes() {
         BitWriter writer = new BitWriter();
-        int version = !catalog.merges().isEmpty() ? 4 : labels.isEmpty() ? catalog.getMinFormatVersion() : 3;
+        int version = !catalog.merges().isEmpty() || !retainedCountsIds.isEmpty()
+                ? 4
+                : labels.isEmpty() ? catalog.getMinFormatVersion() : 3;
         if (version > 2) {
             writer.writeLong(VERSION_MARKER);
             writer.writeUnsigned(version);
@@ -55,6 +70,9 @@ public record Registration(
         catalog.write(writer, version);
         if (version > 2) {
             Labels.writeLabels(writer, labels);
+        }
+        if (version > 3) {
+            RankingCatalog.writeCountsIds(writer, retainedCountsIds);
         }
         return writer.toByteArray();
     }
@@ -69,6 +87,7 @@ public record Registration(
                 reader.readBoolean(),
                 reader.readInt("versionEra"),
                 RankingCatalog.read(reader, version),
-                version > 2 ? Labels.readLabels(reader) : Labels.NONE);
+                version > 2 ? Labels.readLabels(reader) : Labels.NONE,
+                version > 3 ? RankingCatalog.readCountsIds(reader) : Set.of());
     }
 }

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,10 +62,9 @@ public final class SiteProtocol implements LinkProtocol {
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
 
-    /** Those of the hellos. They stay the previous process's until the rankings that the site leaves have all its events. */
-    private SortedMap<String, String> labels;
+    /** See {@link Registration#retainedCountsIds}. The labels, and so these, are fixed for the process. */
+    private final Set<Integer> retainedCountsIds;
 
-    private boolean hasChangedLabels;
     private JournalStore journalStore = JournalStore.NONE;
     private IntSupplier laggingSenders = () -> 0;
     private Consumer<Message.MergeReply> mergeReplyListener = reply -> {};
@@ -80,9 +80,9 @@ public final class SiteProtocol implements LinkProtocol {
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log);
-        labels = findLeavingRankingIds().isEmpty()
-                ? settings.labels()
-                : log.getRegistration().orElseThrow().labels();
+        retainedCountsIds = log.getRegistration()
+                .map(saved -> saved.findRetainedCountsIds(settings.labels()))
+                .orElse(Set.of());
     }
 
     /** Reads the certificates that the previous process left in {@code store}, and adds to it from now on. Call it first. */
@@ -211,8 +211,7 @@ public final class SiteProtocol implements LinkProtocol {
         if (reporter != null) {
             MessageSender sender = createSender(getLeaderLinkId().orElseThrow(), output);
             gate.takeUnsentRequest()
-                    .ifPresent(sequence -> sender.sendMessage(
-                            new ConfirmationRequest(sequence, findLeavingRankingIds()), Delivery.STREAM));
+                    .ifPresent(sequence -> sender.sendMessage(new ConfirmationRequest(sequence), Delivery.STREAM));
             reporter.runDueWork(nowMs, output, sender);
         }
         eventClock
@@ -289,7 +288,7 @@ public final class SiteProtocol implements LinkProtocol {
             } else if (message instanceof CatalogUpdate update) {
                 handleCatalogUpdate(linkId, reporter, update, nowMs, output);
             } else if (message instanceof Confirmation confirmation) {
-                handleConfirmation(confirmation, output);
+                gate.handleConfirmation(confirmation);
             } else if (message instanceof Schedule schedule) {
                 reporter.handleSchedule(schedule, nowMs);
             } else if (message instanceof CountQuery query) {
@@ -302,7 +301,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void handleResume(long linkId, Resume resume, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElse(new Registration(resume.clusterId(), 0, false));
-        RankingCatalog counted = resume.catalog().selectForSite(labels);
+        RankingCatalog counted = resume.catalog().selectForSite(settings.labels(), retainedCountsIds);
         if (locator.isSuperseded(resume) || !answersLatestHello(resume.streams(), counted.entries())) {
             return;
         } else if (saved.clusterId() != resume.clusterId()) {
@@ -317,7 +316,13 @@ public final class SiteProtocol implements LinkProtocol {
                 && !log.containsHistory(resume.certifiedIncarnationId(), resume.certifiedWatermark());
         int versionEra = Math.max(saved.versionEra(), resume.versionEra());
         Registration received = new Registration(
-                resume.clusterId(), resume.generation(), diverged, versionEra, resume.catalog(), labels);
+                resume.clusterId(),
+                resume.generation(),
+                diverged,
+                versionEra,
+                resume.catalog(),
+                settings.labels(),
+                retainedCountsIds);
         closeReporter();
         if (diverged) {
             gate.closeUntilConfirmed(); // A full disk can prevent saving the diverged registration.
@@ -343,33 +348,18 @@ public final class SiteProtocol implements LinkProtocol {
         }
     }
 
-    private void handleConfirmation(Confirmation confirmation, Output output) {
-        if (labels.equals(settings.labels())) {
-            gate.handleConfirmation(confirmation);
-        } else {
-            labels = settings.labels();
-            hasChangedLabels = true;
-            gate.closeUntilConfirmed();
-            closeReporter();
-            sendHellos(locator.getLinkIds(), output);
-        }
-    }
-
-    /** Returns the rankings that the log counts, and that the labels of the settings do not select. */
-    private List<Integer> findLeavingRankingIds() {
-        return log.getRegistration().stream()
-                .flatMap(saved -> saved.getCountedRankings().entries().stream()
-                        .filter(entry -> !saved.catalog()
-                                .selectForSite(settings.labels())
-                                .containsId(entry.id())))
-                .map(RankingCatalog.Entry::id)
-                .toList();
-    }
-
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
     private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
-        RankingCatalog counted = update.catalog().selectForSite(labels);
+        Registration received = new Registration(
+                saved.clusterId(),
+                saved.generation(),
+                saved.diverged(),
+                saved.versionEra(),
+                update.catalog(),
+                saved.labels(),
+                saved.retainedCountsIds());
+        RankingCatalog counted = received.getCountedRankings();
         if (saved.catalog().isNewerThan(update.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
@@ -377,13 +367,6 @@ public final class SiteProtocol implements LinkProtocol {
             return;
         }
         session.retainRankings(counted);
-        Registration received = new Registration(
-                saved.clusterId(),
-                saved.generation(),
-                saved.diverged(),
-                saved.versionEra(),
-                update.catalog(),
-                saved.labels());
         output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update, !session.isLate(update, nowMs)));
     }
 
@@ -394,7 +377,7 @@ public final class SiteProtocol implements LinkProtocol {
             handleResume(task.linkId(), resume, nowMs, output);
         } else {
             Reporter session = Objects.requireNonNull(reporter);
-            RankingCatalog counted = task.registration().catalog().selectForSite(labels);
+            RankingCatalog counted = task.registration().getCountedRankings();
             dropDeletedStreams(counted, output);
             if (!startStreams(
                     session, findAddedRankings(session, counted), ((CatalogUpdate) task.answer()).streams())) {
@@ -411,9 +394,6 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private boolean answersLatestHello(List<StreamStart> starts, List<RankingCatalog.Entry> entries) {
-        if (hasChangedLabels && starts.size() != entries.size()) {
-            return false; // It answers a hello with the previous labels.
-        }
         checkRange("stream count", starts.size(), entries.size(), entries.size());
         Hello hello = createHello();
         return IntStream.range(0, starts.size())
@@ -506,7 +486,8 @@ public final class SiteProtocol implements LinkProtocol {
                 settings.linkBytesPerSecond(),
                 registration.versionEra(),
                 registration.catalog(),
-                labels);
+                settings.labels(),
+                retainedCountsIds);
     }
 
     private MessageSender createSender(long linkId, Output output) {

@@ -55,6 +55,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -100,7 +101,16 @@ class GoldenFormatTest {
                 new NextCertificate(5, STREAM, 18, 5000, List.of(payload)),
                 new NextCertificate(9, STREAM, 3, 4000, List.of()));
         List<Update> updates = new ArrayList<>(List.of(
-                new Open("s1", 77, 2, 99, version, 1, createCatalog(version), getLabels(version)),
+                new Open(
+                        "s1",
+                        77,
+                        2,
+                        99,
+                        version,
+                        1,
+                        createCatalog(version),
+                        getLabels(version),
+                        getRetainedCountsIds(version)),
                 new Certify("s1", 2, version, certificates.subList(0, version > 2 ? 2 : 1), payload),
                 new MarkLogLost("s1", 2),
                 new SetReachable("s1", true),
@@ -124,7 +134,8 @@ class GoldenFormatTest {
                     .isEqualTo(command);
             text.append(formatLine(command, bytes));
         }
-        Registration registration = new Registration(77, 2, true, 1, createCatalog(version), getLabels(version));
+        Registration registration = new Registration(
+                77, 2, true, 1, createCatalog(version), getLabels(version), getRetainedCountsIds(version));
         assertThat(Registration.fromBytes(registration.toBytes())).isEqualTo(registration);
         text.append(formatLine(registration, registration.toBytes()));
         GoldenFile.assertContent(GoldenFile.getPath("golden/commands-" + version + ".txt"), text.toString());
@@ -140,6 +151,10 @@ class GoldenFormatTest {
                 ? CATALOG.withRanking(
                         2, "eu", RankingDefinition.fromFields(Map.of("sites", LABELS)), 1_800_000_000_000L)
                 : CATALOG;
+    }
+
+    private static Set<Integer> getRetainedCountsIds(int version) {
+        return version > 3 ? Set.of(5, 9) : Set.of();
     }
 
     private static SortedMap<String, String> getLabels(int version) {
@@ -183,7 +198,8 @@ class GoldenFormatTest {
                         32_000,
                         version - 1,
                         catalog,
-                        getLabels(version)),
+                        getLabels(version),
+                        getRetainedCountsIds(version)),
                 new Resume(4, 9, 77, 2, STREAM.incarnationId(), 1234, version - 1, catalog, streams, schedule),
                 new Resumed(4, 9, true),
                 new Refusal(Refusal.Reason.OTHER_CLUSTER, 4),
@@ -220,7 +236,7 @@ class GoldenFormatTest {
                 new Message.CountQuery(7, 5, Key.of("/a")),
                 new Message.CountReply(7, 300, 9000, 1, 8000)));
         if (version > 3) {
-            messages.addAll(List.of(new Message.ConfirmationRequest(3, List.of(5, 9)), new Message.Confirmation(3)));
+            messages.addAll(List.of(new Message.ConfirmationRequest(3), new Message.Confirmation(3)));
         }
         messages.addAll(List.of(
                 new Message.CatalogUpdate(catalog, streams),

@@ -1,6 +1,6 @@
 package io.edgetopk.simulator.check;
 
-import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ import java.util.Set;
  * no two batches the same watermark, and a watermark in an answer therefore identifies its events on any branch.
  */
 public final class ExpectedLog {
-    public final LabelHistory labels = new LabelHistory();
+    final LabelHistory labels = new LabelHistory();
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_RECENT_RANGES = 32;
@@ -26,7 +26,7 @@ public final class ExpectedLog {
     /** The random faults and the recovery from them take less than this. */
     private static final long MAX_PLAUSIBLE_ERROR_MS = 60_000;
 
-    private record Range(boolean isWeighted, long first, long watermark, long windowStartMs) {}
+    private record Range(RankingDefinition definition, long first, long watermark, long windowStartMs) {}
 
     /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
     private record Branch(List<Batch> batches, List<Event> events) {}
@@ -39,6 +39,9 @@ public final class ExpectedLog {
         private final long watermark;
         private final long timeMs;
         private long acknowledgedAtUs = NEVER;
+
+        /** Those of the process that saves it. */
+        private Map<String, String> labels = Map.of();
 
         private Batch(int branchId, int index, List<Event> events, long watermark, long timeMs) {
             this.branchId = branchId;
@@ -102,6 +105,7 @@ public final class ExpectedLog {
                 events,
                 branch.events().size(),
                 timeMs);
+        batch.labels = labels.getLatest();
         branch.batches().add(batch);
         batchesByWatermark.put(batch.watermark, batch);
         return batch;
@@ -121,6 +125,15 @@ public final class ExpectedLog {
     /** P1: a restart on the same disk loses nothing that was saved. */
     public void checkRecovery(long watermark) {
         checkContainsSavedEvents("recovered", watermark);
+    }
+
+    /** A process with {@code processLabels} has recovered {@code watermark}, and will save the batches after it. */
+    public void recordStart(Map<String, String> processLabels, long watermark) {
+        labels.recordStart(processLabels);
+        getCurrent().batches().stream()
+                .filter(batch -> batch.watermark > watermark)
+                .forEach(batch -> batch.labels = processLabels);
+        recentCounts.clear();
     }
 
     /** Starts a branch at {@code watermark}, where the log of a replaced disk ends. */
@@ -220,23 +233,28 @@ public final class ExpectedLog {
         timeErrorsMs.values().removeIf(errorMs -> errorMs < MAX_PLAUSIBLE_ERROR_MS);
     }
 
-    /** Adds the weights of the events at the positions {@code first..watermark} that are in the window, by key id. */
-    void addCounts(long[] counts, RecordProjection projection, long first, long watermark, long windowStartMs) {
+    /** Adds the weights of the events at the positions {@code first..watermark} that are in the window and have the labels, by key id. */
+    void addCounts(long[] counts, RankingDefinition definition, long first, long watermark, long windowStartMs) {
         if (recentCounts.size() > MAX_RECENT_RANGES) {
             recentCounts.clear();
         }
-        var range = new Range(projection.equals(Event.WEIGHTED), first, watermark, windowStartMs);
+        var range = new Range(definition, first, watermark, windowStartMs);
         long[] added = recentCounts.computeIfAbsent(range, unused -> countEvents(range, counts.length));
         Arrays.setAll(counts, keyId -> counts[keyId] + added[keyId]);
     }
 
     private long[] countEvents(Range range, int keyCount) {
         var counts = new long[keyCount];
-        List<Event> events = branches.get(findBatch(range.watermark()).branchId).events();
-        for (int index = Math.toIntExact(range.first() - 1); index < range.watermark(); index++) {
-            Event event = events.get(index);
-            if (event.timeMs() >= range.windowStartMs()) {
-                counts[event.keyId()] += range.isWeighted() ? Math.max(0, event.weight()) : 1;
+        boolean isWeighted = range.definition().projection().equals(Event.WEIGHTED);
+        Batch last = findBatch(range.watermark());
+        for (Batch batch : branches.get(last.branchId).batches().subList(0, last.index + 1)) {
+            if (batch.watermark >= range.first() && LabelHistory.hasLabels(batch.labels, range.definition())) {
+                int firstIndex = Math.toIntExact(Math.max(0, range.first() - batch.getFirst()));
+                for (Event event : batch.events.subList(firstIndex, batch.events.size())) {
+                    if (event.timeMs() >= range.windowStartMs()) {
+                        counts[event.keyId()] += isWeighted ? Math.max(0, event.weight()) : 1;
+                    }
+                }
             }
         }
         return counts;

@@ -6,15 +6,19 @@ import java.util.List;
 import java.util.Map;
 
 /** The labels with which one site's processes have started. It decides membership without the product's code. */
-public final class LabelHistory {
+final class LabelHistory {
     private final List<Map<String, String>> labelsByStart = new ArrayList<>();
 
-    public void recordStart(Map<String, String> labels) {
+    void recordStart(Map<String, String> labels) {
         labelsByStart.add(labels);
     }
 
     boolean isSelectedNow(RankingDefinition definition) {
-        return hasLabels(labelsByStart.isEmpty() ? Map.of() : labelsByStart.get(labelsByStart.size() - 1), definition);
+        return hasLabels(getLatest(), definition);
+    }
+
+    Map<String, String> getLatest() {
+        return labelsByStart.isEmpty() ? Map.of() : labelsByStart.get(labelsByStart.size() - 1);
     }
 
     boolean wasEverSelected(RankingDefinition definition) {
@@ -25,7 +29,7 @@ public final class LabelHistory {
         return isSelectedNow(definition) && labelsByStart.stream().allMatch(labels -> hasLabels(labels, definition));
     }
 
-    private static boolean hasLabels(Map<String, String> labels, RankingDefinition definition) {
+    static boolean hasLabels(Map<String, String> labels, RankingDefinition definition) {
         return definition.siteLabels().entrySet().stream()
                 .allMatch(label -> label.getValue().equals(labels.get(label.getKey())));
     }

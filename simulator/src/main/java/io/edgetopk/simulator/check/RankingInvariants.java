@@ -59,8 +59,8 @@ public final class RankingInvariants {
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
         expectedLogs
                 .keySet()
-                .forEach(siteId -> certificates.put(
-                        siteId, new TrueCertificates(siteId, expectedLogs, definition.projection(), keys, keyIds)));
+                .forEach(siteId ->
+                        certificates.put(siteId, new TrueCertificates(siteId, expectedLogs, definition, keys, keyIds)));
     }
 
     /** Returns false until the first answer, and again after a rebuild until the next. */
@@ -93,10 +93,11 @@ public final class RankingInvariants {
         return getExpectedLog(siteId).labels.isSelectedNow(definition);
     }
 
-    /** Returns the main answer, or the reachable one if a site has left, whose last certificate can block the other for good. */
+    /** Returns the main answer, or the reachable one if a site has left without its counts, whose last certificate can block the other for good. */
     public Optional<Answer> getLatestOfSelectedSites() {
         return getLatest()
-                .filter(answer -> answer.sites().stream().allMatch(site -> isSelected(site.id())))
+                .filter(answer -> answer.sites().stream()
+                        .allMatch(site -> isSelected(site.id()) || site.state() != Answer.SiteState.RETIRED))
                 .or(this::getLatestReachable);
     }
 
@@ -108,7 +109,7 @@ public final class RankingInvariants {
         isRebuilt = true;
     }
 
-    /** Only a rebuilt cluster forgets a site, and only one that has returned without the labels. */
+    /** Only a rebuilt cluster forgets a site, and only one that has returned without the labels and the counts. */
     private boolean mayBeDropped(String siteId) {
         return isRebuilt && hasLackedLabels(siteId);
     }
@@ -304,7 +305,7 @@ public final class RankingInvariants {
                         "P2: version=" + answer.version() + " lists " + site + ", which never had its labels");
             }
             getExpectedLog(site.id())
-                    .addCounts(counts, definition.projection(), site.first(), site.watermark(), site.windowStartMs());
+                    .addCounts(counts, definition, site.first(), site.watermark(), site.windowStartMs());
         }
         if (answer.total() != Arrays.stream(counts).sum()) {
             throw new PromiseViolation("P2: version=" + answer.version() + " has total=" + answer.total()
@@ -335,15 +336,17 @@ public final class RankingInvariants {
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer) {
         for (Answer.Site before : older.sites()) {
-            if (mayBeDropped(before.id()) && findSite(answer, before.id()).isEmpty()) {
+            boolean hasCounts = before.watermark() >= before.first()
+                    && !getExpectedLog(before.id()).hasReplacedDisk();
+            if (mayBeDropped(before.id())
+                    && !hasCounts
+                    && findSite(answer, before.id()).isEmpty()) {
                 continue;
             }
             Answer.Site after = findSite(answer, before.id())
                     .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
             // A group that is being saved at the adoption moves the start of a range that is still empty.
             boolean isFirstChanged = before.watermark() >= before.first() && after.first() != before.first();
-            // A site that regains the labels counts from a position after those that it has reported.
-            isFirstChanged &= !(hasLackedLabels(before.id()) && after.first() > before.watermark());
             if (after.generation() == before.generation()
                     && (isFirstChanged || after.windowStartMs() < before.windowStartMs())) {
                 throw new PromiseViolation("P3: version=" + answer.version() + " has " + after

@@ -4,7 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Entry;
-import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +19,7 @@ import java.util.function.ToLongFunction;
 final class TrueCertificates {
     private final String siteId;
     private final Map<String, ExpectedLog> expectedLogs;
-    private final RecordProjection projection;
+    private final RankingDefinition definition;
     private final List<Key> keys;
     private final Map<Key, Integer> keyIds;
     private Certificate checked = Certificate.EMPTY;
@@ -31,12 +31,12 @@ final class TrueCertificates {
     TrueCertificates(
             String siteId,
             Map<String, ExpectedLog> expectedLogs,
-            RecordProjection projection,
+            RankingDefinition definition,
             List<Key> keys,
             Map<Key, Integer> keyIds) {
         this.siteId = siteId;
         this.expectedLogs = expectedLogs;
-        this.projection = projection;
+        this.definition = definition;
         this.keys = keys;
         this.keyIds = keyIds;
         counts = new long[keys.size()];
@@ -87,13 +87,13 @@ final class TrueCertificates {
         var sums = new long[keys.size()];
         long startMs = coverage.windowStartMs();
         Objects.requireNonNull(expectedLogs.get(siteId))
-                .addCounts(sums, projection, coverage.first(), coverage.watermark(), startMs);
+                .addCounts(sums, definition, coverage.first(), coverage.watermark(), startMs);
         for (Coverage.MergedLog merged : coverage.mergedLogs()) {
             expectedLogs.values().stream()
                     .filter(log -> log.hasLogId(merged.logId()))
                     .findFirst()
                     .orElseThrow(() -> createViolation(merged + " is the log of no site"))
-                    .addCounts(sums, projection, merged.first(), merged.watermark(), startMs);
+                    .addCounts(sums, definition, merged.first(), merged.watermark(), startMs);
         }
         return sums;
     }

@@ -121,7 +121,7 @@ abstract class SimulatedSite extends StorageServer {
         expectedLog.checkRecovery(store.getWatermark());
         isInRegion ^= drawChance(regionRandom, REGION_CHANGE_RATE);
         Map<String, String> labels = isInRegion ? RankingCommands.REGION : Map.of("region", "other");
-        expectedLog.labels.recordStart(labels);
+        expectedLog.recordStart(labels, store.getWatermark());
         node.setLabels(labels);
         producer.abandonMistimedBatches(store.getWatermark());
         context.clocks.recordProcessStart(getId());

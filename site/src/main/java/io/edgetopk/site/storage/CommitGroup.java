@@ -301,7 +301,8 @@ final class CommitGroup implements SenderStates {
         for (RankingCounts ranking : state.getCounts().getRankings()) {
             Window window = ranking.getDefinition().window();
             long total = totalsByRanking.getOrDefault(ranking, ranking.getTotal());
-            if (window.isAllTime() && (ranking.isStopped() || total > Coverage.MAX_PROGRESS)) {
+            if (!state.isSelectedBy(ranking)
+                    || (window.isAllTime() && (ranking.isStopped() || total > Coverage.MAX_PROGRESS))) {
                 continue;
             }
             total += weights.computeIfAbsent(

@@ -187,10 +187,11 @@ final class MergeEncoder {
                 .filter(ranking -> ranking.isClosing() || ranking.getWindowStartMs() >= startMs);
     }
 
-    /** Returns nothing if the ranking is deleted, has stopped permanently, or has one of the step's logs already. */
+    /** Returns nothing if the ranking is deleted, is for other labels, has stopped permanently, or has one of the step's logs already. */
     private Optional<RankingCounts> findUnmerged(MergeStep step, int rankingId) {
         return state.getCounts()
                 .findById(rankingId)
+                .filter(state::isSelectedBy)
                 .filter(ranking -> !(ranking.isStopped()
                         && ranking.getDefinition().window().isAllTime()))
                 .filter(ranking -> ranking.getMergedLogs().stream()

@@ -27,6 +27,7 @@ final class RankingOutcomes {
         for (RankingCatalog.Entry entry : getCatalog(state).listRankings()) {
             state.getCounts()
                     .findById(entry.id())
+                    .filter(state::isSelectedBy)
                     .filter(ranking -> batch.getEventCount() > 0 && batch.canSupply(ranking.getDefinition()))
                     .ifPresent(ranking -> outcomes.put(
                             entry.name(),

@@ -1,6 +1,9 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.dedup.SenderTable;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
@@ -51,6 +54,12 @@ final class StoreState implements Closeable {
 
     Counts getCounts() {
         return counts;
+    }
+
+    /** Returns false if the site has lost the labels of {@code ranking}, which then keeps its counts and takes no more. */
+    boolean isSelectedBy(RankingCounts ranking) {
+        return ranking.getDefinition()
+                .selectsSite(history.getRegistration().map(Registration::labels).orElse(Labels.NONE));
     }
 
     SenderTable getSenders() {

@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,9 +117,9 @@ final class AdoptionGapsTest {
         fixture.store.saveRegistrationAndSync(createRegistration());
         fixture.commitAt(CREATED_AT_MS + 60_000, List.of("a"));
 
-        fixture.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog, labels));
+        fixture.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog, labels, Set.of()));
 
-        assertThat(isPeriodIncomplete(new Registration(1, 1, false, 1, advanceClosing(START_MS), labels)))
+        assertThat(isPeriodIncomplete(new Registration(1, 1, false, 1, advanceClosing(START_MS), labels, Set.of())))
                 .isFalse();
     }
 

@@ -103,7 +103,8 @@ final class Admission {
                                 ? hello.catalog()
                                 : RankingCatalog.INITIAL.withMerges(
                                         hello.catalog().findMergesNewerThan(state.rankings.getCatalog())),
-                        hello.labels()),
+                        hello.labels(),
+                        hello.retainedCountsIds()),
                 dueMs);
         return true;
     }

@@ -102,7 +102,7 @@ public final class Leader {
         this.links = links;
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
-        confirmer = new ProcessConfirmer(state, batcher);
+        confirmer = new ProcessConfirmer(batcher);
         schedule = new TickSchedule(nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
@@ -174,7 +174,7 @@ public final class Leader {
             counts.handleReply(link.siteId(), reply);
             expectNextTick(session, nowMs, output);
         } else if (message instanceof ConfirmationRequest request && session.isConfirmed()) {
-            confirmer.handleRequest(session, request);
+            confirmer.handleRequest(session, request, getLateTimeMs(nowMs));
             expectNextTick(session, nowMs, output);
         } else if (message instanceof Message.MergeRequest request && session.isConfirmed()) {
             admission.answerMergeRequest(link, request, getLateTimeMs(nowMs), output);
@@ -255,7 +255,6 @@ public final class Leader {
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
         counts.completeQueries(nowMs);
-        confirmer.proposeReadyRequests(nowMs, getLateTimeMs(nowMs));
         batcher.runDueWork(nowMs, output);
     }
 
@@ -352,7 +351,8 @@ public final class Leader {
     /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
     private boolean hasRegisteredLabels(SiteLink link) {
         SiteRecord site = Objects.requireNonNull(state.sites.find(link.siteId()));
-        return link.hello().labels().equals(site.getLabels());
+        return link.hello().labels().equals(site.getLabels())
+                && link.hello().retainedCountsIds().equals(site.getRetainedCountsIds());
     }
 
     private void openSession(SiteLink link, long nowMs, Output output) {
@@ -433,7 +433,6 @@ public final class Leader {
         Session session = sessions.remove(siteId);
         if (session != null) {
             plans.endSession(session);
-            confirmer.endSession(siteId);
             batcher.discardBulkReports(siteId);
         }
     }

@@ -278,8 +278,9 @@ final class Session {
 
     /** Adds the rankings that the site should report and that the session lacks. */
     private List<StreamStart> addChannels(RankingRegistry rankings) {
-        List<RankingCatalog.Entry> entries =
-                rankings.getCatalog().selectForSite(link.hello().labels()).entries();
+        List<RankingCatalog.Entry> entries = rankings.getCatalog()
+                .selectForSite(link.hello().labels(), link.hello().retainedCountsIds())
+                .entries();
         List<StreamStart> starts = new ArrayList<>();
         for (RankingCatalog.Entry entry : entries) {
             if (!hasRanking(entry.id())) {

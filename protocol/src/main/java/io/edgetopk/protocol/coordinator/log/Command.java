@@ -10,6 +10,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 
 /** An entry of the replicated log. */
@@ -57,6 +58,7 @@ public sealed interface Command {
      *
      * @param catalog the site's, if it is newer than the cluster's; otherwise the initial one
      * @param labels those of the hello, which has them from wire version 3 on
+     * @param retainedCountsIds the same from wire version 4 on
      */
     record Open(
             String siteId,
@@ -66,7 +68,8 @@ public sealed interface Command {
             int wireVersion,
             int versionEra,
             RankingCatalog catalog,
-            SortedMap<String, String> labels)
+            SortedMap<String, String> labels,
+            Set<Integer> retainedCountsIds)
             implements Update {}
 
     /**

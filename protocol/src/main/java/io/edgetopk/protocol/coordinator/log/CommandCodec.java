@@ -29,6 +29,7 @@ import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The format of replicated log entries. Declaration order is part of it, in both enums. */
@@ -180,6 +181,9 @@ public final class CommandCodec {
             if (version > 2) {
                 Labels.writeLabels(writer, open.labels());
             }
+            if (version > 3) {
+                RankingCatalog.writeCountsIds(writer, open.retainedCountsIds());
+            }
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
             writer.writeUnsigned(lost.generation());
@@ -216,7 +220,8 @@ public final class CommandCodec {
                         version > 1 ? reader.readInt("wireVersion", 1, version) : 1,
                         version > 1 ? reader.readInt("versionEra") : 0,
                         version > 1 ? RankingCatalog.read(reader, version) : RankingCatalog.INITIAL,
-                        version > 2 ? Labels.readLabels(reader) : Labels.NONE);
+                        version > 2 ? Labels.readLabels(reader) : Labels.NONE,
+                        version > 3 ? RankingCatalog.readCountsIds(reader) : Set.of());
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case CONFIRM_PROCESS ->
                 new ConfirmProcess(siteId, reader.readInt("generation"), reader.readLong(), reader.readUnsigned());

@@ -108,6 +108,7 @@ public final class MergeRegistry {
                 .filter(entry -> log.rankings().containsKey(entry.getCountsId()))
                 .forEach(entry -> labels.putAll(entry.definition().siteLabels()));
         sites.setLogId(site, log.logId());
+        site.retainedCountsIds = Set.copyOf(log.rankings().keySet());
         sites.setStatus(site, site.status.withLabels(labels), true);
         return site;
     }
@@ -223,6 +224,7 @@ public final class MergeRegistry {
         sites.setLogId(site, merge.log().logId());
         site.generation = Math.max(site.generation, merge.generation());
         site.wireVersion = Math.max(site.wireVersion, MIN_WIRE_VERSION);
+        site.retainedCountsIds = Set.copyOf(merge.log().rankings().keySet());
         sites.setStatus(site, site.status.withLabels(merge.labels()), true);
         if (site.certifiedWatermark > merge.log().watermark()) {
             // It has connected before every site that knew of the merge, and has acknowledged events that the merge

@@ -42,7 +42,10 @@ public final class RankedSite {
         return site.id;
     }
 
-    /** Returns false for a site that has lost the ranking's labels. Its last certificate stays, like a retired site's. */
+    /**
+     * Returns false for a site that has neither the ranking's labels nor its counts: one of release 0.3 deletes them with the
+     * labels, and a new log has none. Its last certificate stays, like a retired site's.
+     */
     boolean isSelected() {
         return ranking.selectsSite(site);
     }

@@ -15,7 +15,6 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -52,7 +51,7 @@ public final class RankingState {
     public final int id;
 
     /** Only its fixed parts are used: the catalog has the current {@code k}. */
-    private final RankingDefinition definition;
+    private final RankingCatalog.Entry entry;
 
     /** By id: the registered sites that have the ranking's labels, or have had them. */
     public final SortedMap<String, RankedSite> sites = new TreeMap<>();
@@ -81,7 +80,7 @@ public final class RankingState {
 
     RankingState(RankingCatalog.Entry entry) {
         id = entry.id();
-        definition = entry.definition();
+        this.entry = entry;
     }
 
     public DormantKeys getDormantKeys() {
@@ -93,16 +92,16 @@ public final class RankingState {
     }
 
     boolean isGlobal() {
-        return definition.siteLabels().isEmpty();
+        return entry.definition().siteLabels().isEmpty();
     }
 
     boolean isInVersion2Catalog() {
-        return isGlobal() && !(definition.window() instanceof Window.Closing);
+        return isGlobal() && !(entry.definition().window() instanceof Window.Closing);
     }
 
     /** A site with unknown labels may have any, so every ranking lists it. */
     boolean selectsSite(SiteRecord site) {
-        return isGlobal() || definition.selectsSite(site.getLabels()) || site.hasUnknownLabels();
+        return isGlobal() || entry.includesSite(site.getLabels(), site.retainedCountsIds) || site.hasUnknownLabels();
     }
 
     /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
@@ -201,7 +200,7 @@ public final class RankingState {
         dormantKeys.removeHolder(site.id);
     }
 
-    /** A site that has lost the labels deletes its counts, so it cannot continue its stream if it regains them. */
+    /** A site that is no longer selected lacks the counts, so it cannot continue its stream if it regains the labels. */
     void applyLabels(SiteRecord site, boolean hadUnknownLabels) {
         if (selectsSite(site)) {
             sites.computeIfAbsent(site.id, siteId -> new RankedSite(site, this));

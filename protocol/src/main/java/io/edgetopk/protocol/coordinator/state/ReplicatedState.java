@@ -325,6 +325,7 @@ public final class ReplicatedState {
             versionEra = Math.max(versionEra, open.versionEra());
         }
         site.wireVersion = open.wireVersion();
+        site.retainedCountsIds = open.retainedCountsIds();
         if (open.wireVersion() > 2) {
             sites.setStatus(site, site.status.withLabels(open.labels()), true);
         }

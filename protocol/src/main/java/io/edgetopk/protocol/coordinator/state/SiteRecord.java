@@ -5,6 +5,7 @@ import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The replicated state of one registered site that all rankings share. Only {@link SiteRegistry} and the snapshot
@@ -37,6 +38,9 @@ public final class SiteRecord {
     boolean forked;
 
     SiteStatus status = SiteStatus.DEFAULT;
+
+    /** The rankings whose labels the site has lost, and whose counts its log has. From feature level 4 on. */
+    Set<Integer> retainedCountsIds = Set.of();
 
     SiteRecord(String id) {
         this.id = id;
@@ -85,6 +89,10 @@ public final class SiteRecord {
 
     public Map<String, String> getLabels() {
         return Objects.requireNonNullElse(status.labels(), Map.of());
+    }
+
+    public Set<Integer> getRetainedCountsIds() {
+        return retainedCountsIds;
     }
 
     /** Wire version 1 has only the built-in ranking. */

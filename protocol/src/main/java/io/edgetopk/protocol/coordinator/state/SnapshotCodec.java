@@ -11,6 +11,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,7 @@ public final class SnapshotCodec {
         writer.writeBoolean(site.awaited);
         if (version > 3) {
             writer.writeBoolean(site.isAbsentSinceRebuild);
+            RankingCatalog.writeCountsIds(writer, site.retainedCountsIds);
         }
     }
 
@@ -171,6 +173,7 @@ public final class SnapshotCodec {
         site.reachable = reader.readBoolean();
         site.awaited = reader.readBoolean();
         site.isAbsentSinceRebuild = state.featureLevel > 3 && reader.readBoolean();
+        site.retainedCountsIds = state.featureLevel > 3 ? RankingCatalog.readCountsIds(reader) : Set.of();
     }
 
     private static void writeRetirement(BitWriter writer, RankedSite site) {

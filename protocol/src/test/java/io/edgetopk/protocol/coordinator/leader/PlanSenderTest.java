@@ -11,6 +11,7 @@ import io.edgetopk.protocol.message.Message.Hello;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,18 @@ final class PlanSenderTest {
     void routinePlanThatExceedsADatagramTakesOneFrame() {
         int version = FormatVersion.LATEST;
         var hello = new Hello(
-                version, version, 1, 1, 1, 1, new TreeMap<>(), 32_000, 0, RankingCatalog.INITIAL, Labels.NONE);
+                version,
+                version,
+                1,
+                1,
+                1,
+                1,
+                new TreeMap<>(),
+                32_000,
+                0,
+                RankingCatalog.INITIAL,
+                Labels.NONE,
+                Set.of());
         var sender = new PlanSender(new SiteLink(1, "s1", hello), 1, new KeyNames(UnaryOperator.identity()));
         sender.addPlan(0, 0, new Payload(new byte[LinkScheduler.MAX_FRAME_BYTES + 1], List.of()));
         Output output = Output.create();
