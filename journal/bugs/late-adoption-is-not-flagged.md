@@ -9,6 +9,6 @@
 - **Other attempts:** none. The events cannot be counted afterwards, because the log has only the keys of the rankings of its time.
 - **Cost:** a leader failure during a creation can make the ranking `degraded` for its first window. The simulator and the promise check
   accept that flag only for a site whose ranking omits a batch from over 2 s after the creation.
-- **Not fixed:** gaps of up to 2 s are not flagged. Nor is a ranking that a site missed altogether while it ran release 0.2, which logs no batch times.
-- **Follow-ups:** [adoption-gaps-were-misjudged.md](adoption-gaps-were-misjudged.md) has a regression of this fix, and two gaps that it left.
+- **Not fixed:** a ranking is not flagged that a site missed altogether while it ran release 0.2, which logs no batch times.
+- **Follow-ups:** [adoption-gaps-were-misjudged.md](adoption-gaps-were-misjudged.md) has a regression of this fix, and the gaps that it left.
 - **Tests:** `AdoptionGapsTest`.

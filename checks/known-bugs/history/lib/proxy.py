@@ -23,12 +23,8 @@ class Proxy:
             except OSError:
                 client.close()
                 continue
-            self.record_connection(client)
             for arguments in [(client, server, False), (server, client, True)]:
                 threading.Thread(target=self.forward_bytes, args=arguments, daemon=True).start()
-
-    def record_connection(self, client):
-        """Called for each connection, before any of its bytes."""
 
     def admit_bytes(self, data, is_from_leader):
         """Returns false to end the connection."""

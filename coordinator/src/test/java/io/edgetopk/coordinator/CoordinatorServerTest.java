@@ -261,6 +261,24 @@ class CoordinatorServerTest {
     }
 
     @Test
+    void creationOfAWindowWaitsUntilAnUnreachableSiteCanDetectItsGap() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", INIT, "");
+            TestSite site = cluster.connectSite("s1");
+            site.addEvents("/a", 2);
+            cluster.awaitAnswer("c1", TOPK, answer -> sumWatermarks(answer) == 2);
+            site.close();
+            cluster.awaitAnswer("c1", TOPK, answer -> !answer.sites().get(0).reachable());
+            long startNanos = System.nanoTime();
+
+            var response = cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/recent", "{\"window\": \"5m\"}");
+
+            assertThat(response.statusCode()).isEqualTo(200);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+        }
+    }
+
+    @Test
     void operatorRetiresAndResetsALostSite() throws Exception {
         try (var cluster = new TestCoordinators(directory, "c1")) {
             cluster.sendPost("c1", INIT, "");

@@ -32,6 +32,22 @@ class NewRankingTest {
     }
 
     @Test
+    void catalogThatIsDelayedTogetherWithTheResumeIsLate() {
+        TestSite site = cluster.sites.get(0);
+        cluster.runFor(5000);
+        cluster.extraDelayMs = (receiver, message) -> receiver == site ? 7000 : 0;
+        cluster.disconnect(site);
+        cluster.connect(site);
+        cluster.runFor(500);
+
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h"))));
+        cluster.runFor(8000);
+
+        assertThat(site.registration.catalog().findEntry("recent")).isPresent();
+        assertThat(site.timelyCatalogCount).isZero();
+    }
+
+    @Test
     void plannerWaitsForTheFirstReportsOfAQuorum() {
         cluster.commit(Commands.deleteRanking("default"));
         cluster.runFor(3000);

@@ -58,7 +58,7 @@ public record Answer(
         ACTIVE,
         /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
         LOG_LOST,
-        /** An operator retired the site, or it has lost the ranking's labels. Its last certificate is still counted. */
+        /** An operator retired the site, or it has neither the ranking's labels nor its counts. Its last certificate is still counted. */
         RETIRED
     }
 

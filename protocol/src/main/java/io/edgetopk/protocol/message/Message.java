@@ -144,11 +144,19 @@ public sealed interface Message {
      * Leader to site: the rankings have changed.
      *
      * @param streams one for each entry of {@code catalog} that the hello selects and the session lacks
-     * @param sentAtMs on the leader's monotonic clock; 0 below version 4
+     * @param lastTickMs the time of the site's latest tick that the leader had received, or {@link #NO_TICK}, as below version 4
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long sentAtMs) implements Message {
+    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long lastTickMs) implements Message {
+        public static final long NO_TICK = Long.MIN_VALUE;
+
+        /**
+         * The creation of a window waits this long for an unreachable site. The site can then tell that an event followed the
+         * creation, although the clocks differ by 2 s, it allows 2 s for that, and its log has times to within 1 s.
+         */
+        public static final long ADOPTION_WAIT_MS = 5000;
+
         public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
-            this(catalog, streams, 0);
+            this(catalog, streams, NO_TICK);
         }
     }
 

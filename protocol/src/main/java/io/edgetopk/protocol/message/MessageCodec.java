@@ -99,7 +99,7 @@ public final class MessageCodec {
             update.catalog().write(writer, version);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
             if (version > 3) {
-                writer.writeLong(update.sentAtMs());
+                writer.writeLong(update.lastTickMs());
             }
         } else if (message instanceof Report report) {
             writer.writeEnum(Type.REPORT);
@@ -216,7 +216,7 @@ public final class MessageCodec {
                 new CatalogUpdate(
                         RankingCatalog.read(reader, version),
                         reader.readList(() -> readStreamStart(reader)),
-                        version > 3 ? reader.readLong() : 0);
+                        version > 3 ? reader.readLong() : CatalogUpdate.NO_TICK);
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader, version));

@@ -46,8 +46,11 @@ final class Reporter {
     /** Event counts are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
 
-    /** The creation of a ranking does not wait for a site that is cut off, which a longer delay of its catalog shows. */
-    private static final long MAX_CATALOG_DELAY_MS = 2000;
+    /** Allows for a tick and a round trip. */
+    private static final long MAX_CATALOG_AGE_MS = 3000;
+
+    /** With the age, this stays below {@link CatalogUpdate#ADOPTION_WAIT_MS}. */
+    private static final long MAX_CATALOG_TRANSFER_MS = 1500;
 
     /** By index, in order. */
     private final Map<Integer, RankingReporter> rankings = new LinkedHashMap<>();
@@ -102,10 +105,15 @@ final class Reporter {
         }
     }
 
-    /** Returns true if {@code update} has taken much longer than its bytes need on the link. No wall clock affects that. */
+    /**
+     * Returns true if the creation of a ranking of {@code update} may have ended without this site. The age is measured from
+     * this site's own tick, so neither a wall clock nor a delayed schedule can shorten it.
+     */
     boolean isLate(CatalogUpdate update, long nowMs) {
         double transferMs = 1000.0 * MessageCodec.encode(update).length / scheduler.getBytesPerSecond();
-        return clock.getLeaderTimeMs(nowMs) - update.sentAtMs() > MAX_CATALOG_DELAY_MS + transferMs;
+        return update.lastTickMs() == CatalogUpdate.NO_TICK
+                || clock.getLeaderTimeMs(nowMs) - update.lastTickMs()
+                        > MAX_CATALOG_AGE_MS + Math.min(transferMs, MAX_CATALOG_TRANSFER_MS);
     }
 
     void handleSchedule(Schedule schedule, long nowMs) {

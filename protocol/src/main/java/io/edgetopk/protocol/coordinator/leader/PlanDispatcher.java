@@ -110,7 +110,7 @@ final class PlanDispatcher {
         followCatalog();
         Set<RankingLeader> started = new LinkedHashSet<>();
         for (Session session : sessions) {
-            for (int rankingId : session.updateCatalog(registry, nowMs, output)) {
+            for (int rankingId : session.updateCatalog(registry, output)) {
                 addFirstPlan(session, getRanking(rankingId), false, nowMs);
                 started.add(getRanking(rankingId));
             }

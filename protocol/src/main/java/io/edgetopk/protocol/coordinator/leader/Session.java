@@ -111,12 +111,13 @@ final class Session {
     }
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
-    List<Integer> updateCatalog(RankingRegistry rankings, long nowMs, Output output) {
+    List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
         channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
         channels.values()
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), nowMs), output);
+        long lastTickMs = reportedAtMs == RankedSite.UNKNOWN_TIME ? CatalogUpdate.NO_TICK : reportedAtMs;
+        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), lastTickMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
