@@ -28,8 +28,9 @@ Measured once on four idle real sites, two in each of two regions, as the bytes 
 
 ## A site that leaves
 
-Its last certificate stays, as a retired site's does, and it deletes its counts. If it returns, its old events cannot stay: an answer
-states one range of positions for each site, and they would need two. Keeping the counts on the site, paused, has the same gap.
+At first its last certificate stayed, as a retired site's does, and it deleted its counts. Keeping them was rejected, because an answer states
+one range of positions for each site, and a site that returns seemed to need two. That lost acknowledged events. The site now keeps and reports the counts,
+and its labels filter the one range: see [bugs/label-change-drops-unreported-events.md](bugs/label-change-drops-unreported-events.md).
 
 ## Wrong guesses
 

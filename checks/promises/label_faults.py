@@ -42,10 +42,10 @@ class LabelFaults(RankingFaults):
 
     def restart_with_labels(self, site: Node, labels: dict[str, str], kills_leader: bool) -> Interval:
         """Returns the interval of the change, which the caller ends."""
-        restart = Interval("restart", time.monotonic(), float("inf"))
-        self.history.label_changes.append(LabelChange(site.id, labels, restart))
         nodes = [site, *(self.select_nodes("leader") if kills_leader else [])]
         self.cluster.kill_nodes(nodes)
+        restart = Interval("restart", time.monotonic(), float("inf"))
+        self.history.label_changes.append(LabelChange(site.id, labels, restart))
         site.command = self.commands[site.id] + [f"--label={name}={value}" for name, value in labels.items()]
         self.cluster.start_nodes(nodes)
         self.cluster.wait_until_ready()
@@ -55,11 +55,11 @@ class LabelFaults(RankingFaults):
     def change_labels(self, site: Node, labels: dict[str, str], kills_leader: bool) -> None:
         restart = self.restart_with_labels(site, labels, kills_leader)
 
-        def shows_change(name: str) -> bool:
+        def is_fresh(name: str) -> bool:
             sites = self.get_ranking(name).get("sites", [])
             entry: Json = next((entry for entry in sites if entry["id"] == site.id), {})
-            return entry.get("state") == "active" and not entry["stale"] if labels == REGION else entry.get("state") == "retired"
+            return entry.get("state") == "active" and not entry["stale"]
 
         for name in self.definitions:
-            wait_until(lambda: shows_change(name), f"{name} to show the labels {labels} of {site.id}")
+            wait_until(lambda: is_fresh(name), f"{name} to have a report of {site.id} with the labels {labels}")
         restart.end_time = time.monotonic()

@@ -2,9 +2,10 @@
 
 import itertools
 from collections import defaultdict
+from functools import partial
 
 from history import Finding, History, Json, RankingLifetime, Read
-from label_rules import check_site_list, get_join_interval, has_former_member, is_member_during
+from label_rules import check_site_list, get_join_interval, is_batch_selected, is_member_during
 from rankings import Selection, WindowCounter, parse_seconds, parse_time_ms
 from rules import (
     FRESHNESS_SECONDS,
@@ -46,7 +47,7 @@ def get_selections(answer: Json) -> dict[LogId, Selection]:
 def list_awaited_sites(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> list[Json]:
     """Returns the sites whose every event the answer must come to cover.
 
-    That excludes a site without the ranking's labels, and a retired site whose omitted events have all left the window.
+    That excludes a site that is just joining, and a retired site whose omitted events have all left the window.
     """
     start_ms = max((parse_time_ms(site.get("window_start")) for site in answer["sites"]), default=0)
 
@@ -88,7 +89,7 @@ def check_first_positions(history: History, logs: Logs, lifetime: RankingLifetim
     """A ranking counts nothing from before its PUT, or before a site joined. After an undisturbed one, it counts every batch that is sent."""
     for site in get_counted_sites(answer):
         log = logs[site["id"], site["generation"]]
-        join = get_join_interval(history, lifetime, site["id"], read)
+        join = get_join_interval(history, lifetime, site["id"])
         if site["watermark"] and site["first"] <= log.get_acknowledged_watermark(join.start_time):
             yield Finding("safety", "first", f"{site} counts events from before the creation")
         later = next((batch for batch in log.batches if batch.send_time > join.end_time), None)
@@ -108,7 +109,10 @@ def check_window_length(history: History, definition: Json, read: Read, answer: 
 
 def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -> Findings:
     """Checks the answers of one resource of one name, over all definitions that the name has had."""
-    counters = {id(lifetime): WindowCounter(lifetime.definition, logs) for lifetime in history.rankings}
+    counters = {
+        id(lifetime): WindowCounter(lifetime.definition, logs, partial(is_batch_selected, history, lifetime))
+        for lifetime in history.rankings
+    }
     first_reads = {id(answer): (read, answer) for read, answer in reversed(reads)}
     previous: dict[tuple[LogId, int], Selection] = {}
     for read, answer in sorted(first_reads.values(), key=lambda pair: pair[1]["version"]):
@@ -152,8 +156,7 @@ def check_read(history: History, logs: Logs, read: Read) -> Findings:
     if is_promised and is_in_healthy_interval(history, read) and read.resource != "stream":
         sites = (read.answer or {}).get("sites", [])
         if read.answer and lifetimes:
-            may_be_blocked = read.series == "topk" and has_former_member(history, lifetimes[0], read)
-            sites = [] if may_be_blocked else list_awaited_sites(history, logs, lifetimes[0], read, read.answer)
+            sites = list_awaited_sites(history, logs, lifetimes[0], read, read.answer)
         ages = [logs[s["id"], s.get("generation", 1)].get_omission_age(s["watermark"], read.start_time) for s in sites]
         if read.status not in (200, 429) or max(ages, default=0.0) > FRESHNESS_SECONDS:
             yield Finding("timing", "freshness", f"{label}: status {read.status}, {max(ages, default=0.0):.2f} s")
@@ -222,8 +225,6 @@ def check_rankings(history: History, logs: Logs) -> Findings:
             for read, answer in [
                 pair for resource in ("topk", "current") for pair in series.get((lifetime.name, resource), [])[-1:]
             ]:
-                if read.series == "topk" and has_former_member(history, lifetime, read):
-                    continue
                 for site in list_awaited_sites(history, logs, lifetime, read, answer):
                     if site["watermark"] != logs[site["id"], site["generation"]].acknowledged_watermarks[-1]:
                         yield Finding("safety", "final-watermark", f"{lifetime.name}: {site}")

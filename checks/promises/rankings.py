@@ -10,7 +10,7 @@ from datetime import datetime
 from random import Random
 from typing import Any
 
-from history import Json
+from history import Batch, Json
 from site_logs import LogId, SiteLog, rank_counts
 
 OPERATORS: dict[str, Callable[[Any, Any], bool]] = {
@@ -92,8 +92,9 @@ Selection = tuple[int, int, int]  # First position, watermark and window start.
 class WindowCounter:
     """Holds the totals of one definition over a selection of each log, and updates them by the difference."""
 
-    def __init__(self, definition: Json, logs: dict[LogId, SiteLog]) -> None:
+    def __init__(self, definition: Json, logs: dict[LogId, SiteLog], has_labels: Callable[[Batch], bool] = lambda _: True) -> None:
         self.definition = definition
+        self.has_labels = has_labels
         self.logs = logs
         self.events: dict[LogId, tuple[list[Event], list[Event]]] = {}
         self.selections: dict[LogId, Selection] = {}
@@ -103,7 +104,7 @@ class WindowCounter:
         """Returns the counted events of a log by position, and by time."""
         if log_id not in self.events:
             events: list[Event] = []
-            for batch in self.logs[log_id].batches:
+            for batch in filter(self.has_labels, self.logs[log_id].batches):
                 assert batch.reply is not None
                 records = batch.records or [{"key": key.decode()} for key in batch.keys]
                 for position, record in enumerate(records, batch.reply["first"]):

@@ -1,12 +1,12 @@
-# A site that loses its label can block a regional ranking with exact counts (open)
+# A site that loses its label blocked a regional ranking with exact counts
 
 **Found by** a model testing sites that lose labels.
 
 **How it showed.** A site restarted without its label. A new key then took rank 1 at another site, and the ranking stayed `blocked` by the first site, which was running.
 
-**Cause.** The site deletes its counts once the present top k is proved. Its last certificate only bounds the keys that it lacks, so their counts can never be exact.
+**Cause.** The site deleted its counts once the present top k was proved. Its last certificate only bounded the keys that it lacked, so their counts could never be exact.
 
-**Why it is open.** No fix was attempted. A certificate with every key does not fit the limit on entries, so the site would have to keep its counts and go on answering
-for a ranking that it has left. That is a change of design. The answer is flagged, and is not wrong.
+**Fix.** A certificate with every key does not fit the limit on entries, so the site keeps its counts and goes on answering plans.
+[label-change-drops-unreported-events.md](label-change-drops-unreported-events.md) has the design and its cost.
 
-**Test.** `checks/known-bugs/operator/label-loss-blocks-exact-ranking`, which is expected to fail.
+**Test.** The scenario `label-loss-in-exact-ranking`.

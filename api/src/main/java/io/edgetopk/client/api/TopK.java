@@ -133,7 +133,7 @@ public record TopK(
         ACTIVE,
         /** The site returned with an empty or rolled-back log. Its last certificate is still counted. */
         LOG_LOST,
-        /** An operator retired the site, or it has lost the labels of the ranking. Its last certificate is still counted. */
+        /** An operator retired the site, or it has neither the labels nor the counts of the ranking. Its last certificate is still counted. */
         RETIRED
     }
 
