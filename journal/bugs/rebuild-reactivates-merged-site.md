@@ -11,3 +11,6 @@
 **Cost.** Those labels in each registered merge, in format version 4.
 
 **Test.** The scenario `receiver-gains-label-before-rebuild`.
+
+**A remainder,** found by another such model: a site stayed active if every ranking that its merge had moved was deleted, and one that it could not move was left. Only the moved rankings count for that.
+The scenario `moved-rankings-are-deleted` shows it.

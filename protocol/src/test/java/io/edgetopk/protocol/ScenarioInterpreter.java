@@ -54,6 +54,7 @@ final class ScenarioInterpreter {
             case "ingest" -> output.add(site.protocol.getIngestRefusal().orElse("accepted"));
             case "add" -> parseOptions(arguments).forEach((key, count) -> addEvents(site, key, (Integer) count));
             case "copy" -> copyDirectory(site, arguments.get(0));
+            case "empty" -> startEmptyDirectory(subject);
             case "start" -> cluster.start(site);
             case "restart" -> cluster.restart(site);
             case "connect" -> cluster.connect(site);
@@ -141,6 +142,15 @@ final class ScenarioInterpreter {
         processes.put(name, copy);
         cluster.sites.add(copy);
         cluster.start(copy);
+    }
+
+    /** Starts the site {@code siteId} with a new log, in place of any process that it has. */
+    private void startEmptyDirectory(String siteId) {
+        var site = new TestSite(
+                siteId, 1000L + cluster.sites.size(), () -> TestCluster.START_EPOCH_MS + cluster.getNowMs());
+        processes.put(siteId, site);
+        cluster.sites.add(site);
+        cluster.restart(site);
     }
 
     /** Sets the error of a site's wall clock, or of the leader's if {@code site} is null. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -107,7 +108,11 @@ final class TestSite implements SiteLog, JournalStore {
                                 new EventCounts(getWatermark() - adoption.first() + 1, 0, 0), new TreeMap<>())));
         SortedMap<Long, Long> endWatermarks = new TreeMap<>(endedIncarnations);
         endWatermarks.put(incarnationId, getWatermark());
-        return new MergeSource(log, endWatermarks, markedReceiverId);
+        return new MergeSource(
+                log,
+                endWatermarks,
+                new TreeSet<>(mergedSites.stream().map(merged -> merged.logId).toList()),
+                markedReceiverId);
     }
 
     void start(long newIncarnationId, long nowMs) {

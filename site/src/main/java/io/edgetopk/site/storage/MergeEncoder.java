@@ -3,6 +3,7 @@ package io.edgetopk.site.storage;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
@@ -66,14 +67,25 @@ final class MergeEncoder {
             for (MergeStep.RankingTotal total : step.commit()) {
                 findTarget(step, total.rankingId()).ifPresent(ranking -> {
                     logsByNumber.put(ranking.getNumber(), total.logs());
-                    if (!total.damage().equals(WindowDamage.NONE)) {
-                        LogRecords.writeWindowDamage(output, ranking.getNumber(), total.damage());
+                    WindowDamage damage = findDamage(ranking, total);
+                    if (!damage.equals(WindowDamage.NONE)) {
+                        LogRecords.writeWindowDamage(output, ranking.getNumber(), damage);
                     }
                 });
             }
             LogRecords.writeMergeCommit(output, step.logs(), attemptNumber, logsByNumber);
         }
         return createResult(false);
+    }
+
+    /** A directory that was cut off while the grace was raised has omitted events that a period should count. */
+    private static WindowDamage findDamage(RankingCounts ranking, MergeStep.RankingTotal total) {
+        MergeStep.ClosedPane closed = total.lastClosedPane();
+        return closed != null
+                        && ranking.getDefinition().window() instanceof Window.Closing closing
+                        && closing.calendar().graceMs() > closed.graceMs()
+                ? total.damage().add(new WindowDamage(0, closed.startMs(), 0), 0)
+                : total.damage();
     }
 
     private Optional<String> findLogConflict(MergeStep step) {

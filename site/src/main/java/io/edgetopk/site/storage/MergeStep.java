@@ -61,7 +61,11 @@ public record MergeStep(
 
     /** The sum of a ranking's counts in each pane, and the events that they cover. */
     public record RankingTotal(
-            int rankingId, Map<Long, Long> paneTotals, WindowDamage damage, List<Coverage.MergedLog> logs) {
+            int rankingId,
+            Map<Long, Long> paneTotals,
+            WindowDamage damage,
+            List<Coverage.MergedLog> logs,
+            @Nullable ClosedPane lastClosedPane) {
         public RankingTotal {
             paneTotals = Map.copyOf(paneTotals);
             requireNonNull(damage, "damage");
@@ -106,5 +110,14 @@ public record MergeStep(
     /** Beyond this, the arithmetic of a calendar could overflow. */
     private static boolean isValidPane(long pane) {
         return pane >= 0 && pane < 1L << 48;
+    }
+
+    /** A period that has omitted an event, because that was saved more than {@code graceMs} after its end. */
+    public record ClosedPane(long startMs, long graceMs) {
+        public ClosedPane {
+            if (!isValidPane(startMs)) {
+                throw new IllegalArgumentException("startMs=" + startMs + " must be a time since the epoch");
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -142,6 +144,14 @@ public final class RetiredDirectory implements Closeable {
                 .toList();
     }
 
+    private static MergeStep.@Nullable ClosedPane findLastClosedPane(RankingCounts ranking) {
+        SortedMap<Long, Long> closedWatermarks = ranking.createSummary().closedWatermarks();
+        return ranking.getDefinition().window() instanceof Window.Closing closing && !closedWatermarks.isEmpty()
+                ? new MergeStep.ClosedPane(
+                        closedWatermarks.lastKey(), closing.calendar().graceMs())
+                : null;
+    }
+
     private void writeMarker(String siteId) throws IOException {
         disk.createFile(MARKER_PREFIX + siteId).close();
         disk.syncDirectory();
@@ -159,6 +169,9 @@ public final class RetiredDirectory implements Closeable {
         new MergeSource(
                         log,
                         logged.getState().getHistory().getEndWatermarks(getWatermark(), MergeSource.MAX_INCARNATIONS),
+                        new TreeSet<>(logged.getState().getMerges().getMergedLogs().stream()
+                                .map(MergeStep.Log::logId)
+                                .toList()),
                         findReceiver(disk).orElse(""))
                 .write(writer);
         return writer.toByteArray();
@@ -223,7 +236,8 @@ public final class RetiredDirectory implements Closeable {
                     ? ranking.getDamage()
                             .add(logged.getState().getBatchTimes().estimateDamage(), ranking.getWindowStartMs())
                     : WindowDamage.NONE;
-            return new MergeStep.RankingTotal(ranking.getRankingId(), paneTotals, damage, coveredLogs);
+            return new MergeStep.RankingTotal(
+                    ranking.getRankingId(), paneTotals, damage, coveredLogs, findLastClosedPane(ranking));
         }
 
         private void sendChunk(RankingCounts ranking) throws IOException {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosingPeriodTest {
@@ -151,6 +152,30 @@ class ClosingPeriodTest {
                     .isEqualTo(cut.getCoverage().total());
             assertThat(cut.getCoverage().mergedLogs()).hasSize(1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true, true", "2, false, false", "1, true, false"})
+    void mergeMarksAPeriodThatTheDirectoryHasClosedByAShorterGrace(
+            int graceFactor, boolean hasLateEvent, boolean isMarked) throws IOException {
+        openStore(1);
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
+        StoreFixture retired = fixture;
+        List<StoreModel.Event> events = List.of(new StoreModel.Event("a", null, 1, START_MS));
+        commitEvents(events, START_MS);
+        commitEvents(events, START_MS + HOUR_MS + GRACE_MS - (hasLateEvent ? 0 : 1));
+        var calendar = new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC, graceFactor * GRACE_MS);
+        catalog = catalog.withClosing(catalog.version() + 1, "r", calendar, START_MS, true);
+        openStore(2);
+
+        try (RetiredDirectory directory = RetiredDirectory.open(retired.disk)) {
+            directory.mergeInto(
+                    "s1", step -> ((AppendResult.Saved) fixture.commitMergeStep(step)).duplicate(), fixture.random);
+        }
+
+        Cut cut = fixture.store.sealCut(
+                catalog.findClosingEntry("r").orElseThrow().id(), START_MS);
+        assertThat(cut.getCoverage().windowEndMs() > START_MS + HOUR_MS).isEqualTo(isMarked);
     }
 
     private void checkPeriod(long startMs, long nowMs) {

@@ -193,10 +193,8 @@ final class Admission {
         } else if (getMergedWatermarks().containsKey(link.hello().logId())) {
             // OTHER_PROCESS has the same effect on an older site: it stops its ingest, and sends a ForkCheck.
             reason = link.getWireVersion() < 4 ? Refusal.Reason.OTHER_PROCESS : Refusal.Reason.MERGED_LOG;
-        } else if (link.hello().clusterId() == state.getClusterId()
-                && state.sites.find(link.siteId()) == null
-                && !state.sites.getAwaitedIds().isEmpty()) {
-            reason = null; // It is not on a rebuild's roster, and a site that has yet to connect may have its merge.
+        } else if (needsCompleteRoster(link)) {
+            reason = null;
         } else {
             return false;
         }
@@ -205,6 +203,19 @@ final class Admission {
         }
         waitingLinks.put(link.id(), new Waiting(link, reason));
         return true;
+    }
+
+    /** A site that a rebuild still awaits may have the merge of a site that is not on the roster, or a ranking that an empty log lacks. */
+    private boolean needsCompleteRoster(SiteLink link) {
+        SiteRecord site = state.sites.find(link.siteId());
+        boolean needsCatalog = link.hello().clusterId() == 0
+                ? site == null || site.getLogId() == 0
+                : link.hello().clusterId() == state.getClusterId() && site == null;
+        if (!needsCatalog) {
+            return false;
+        }
+        List<String> awaitedIds = state.sites.getAwaitedIds();
+        return !awaitedIds.isEmpty() && !awaitedIds.contains(link.siteId());
     }
 
     /**

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -70,8 +71,10 @@ public final class MergeRegistry {
             }
             site = new SiteRecord(formatSiteId(source.log().logId()));
         }
+        String conflict = findOtherHolder(site, receiver, source);
         RegisteredMerge registered = getMerges().get(source.log().logId());
-        if (registered != null
+        if (conflict == null
+                && registered != null
                 && registered.receiverId().equals(receiver.id)
                 && registered.receiverLabels().equals(receiver.getLabels())
                 && registered.log().equals(source.log())) {
@@ -80,7 +83,8 @@ public final class MergeRegistry {
             return new MergeReply(
                     request.id(), Outcome.PENDING, "site " + site.id + " is reporting: stop it before you merge it");
         }
-        String refusal = findRefusal(site, receiver, source);
+        String refusal =
+                Optional.ofNullable(findRefusal(site, receiver, source)).orElse(conflict);
         return refusal == null
                 ? new MergeReply(request.id(), Outcome.UNREGISTERED, "the coordinator has not committed the merge yet")
                 : new MergeReply(request.id(), Outcome.REFUSED, refusal);
@@ -180,7 +184,7 @@ public final class MergeRegistry {
             if (site.generation != merge.generation()) {
                 putMerge(site, merge.receiverId(), merge.receiverLabels(), merge.log());
             }
-            if (!site.isRetired() && areRankingsDeleted(merge.log())) {
+            if (!site.isRetired() && areRankingsDeleted(merge)) {
                 hasRetired |= retireSite(site);
             }
         }
@@ -213,10 +217,11 @@ public final class MergeRegistry {
         return site.isRetired();
     }
 
-    /** A rebuilt cluster can learn of more rankings while it awaits a site. */
-    private boolean areRankingsDeleted(LogSummary log) {
+    /** Considers the rankings that {@code merge} has moved. A rebuilt cluster can learn of more while it awaits a site. */
+    private boolean areRankingsDeleted(RegisteredMerge merge) {
         return rankings.catalog.allEntries().stream()
-                        .noneMatch(entry -> log.rankings().containsKey(entry.getCountsId()))
+                        .filter(entry -> entry.definition().selectsSite(merge.receiverLabels()))
+                        .noneMatch(entry -> merge.log().rankings().containsKey(entry.getCountsId()))
                 && sites.getAwaitedIds().isEmpty();
     }
 
@@ -282,6 +287,31 @@ public final class MergeRegistry {
         return registered == null && writer.getByteCount() > MAX_BYTES
                 ? "the cluster's registered merges have reached their limit of " + MAX_BYTES + " bytes"
                 : null;
+    }
+
+    /** Describes a third site that counts a log of {@code source} in a ranking which the merge would move, or returns null. */
+    private @Nullable String findOtherHolder(SiteRecord site, SiteRecord receiver, MergeSource source) {
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            if (!source.log().rankings().containsKey(entry.getCountsId())
+                    || !entry.definition().selectsSite(receiver.getLabels())) {
+                continue;
+            }
+            for (MergedSites.Merge merge : MergedSites.find(
+                            rankings.get(entry.id()).sites.values())
+                    .merges()
+                    .values()) {
+                long logId = merge.log().logId();
+                String holderId = merge.receiver().getId();
+                if ((logId == source.log().logId() || source.nestedLogIds().contains(logId))
+                        && !holderId.equals(receiver.id)
+                        && !holderId.equals(site.id)) {
+                    return "the directory has the events of site "
+                            + merge.merged().getId() + ", which site " + holderId + " counts in ranking " + entry.name()
+                            + ", so they would count twice";
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns the site that reports the log of {@code source}, or else the one that its marker names, or an empty id. */

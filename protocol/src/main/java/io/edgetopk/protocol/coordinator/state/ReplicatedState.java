@@ -353,6 +353,10 @@ public final class ReplicatedState {
         }
         site.isAbsentSinceRebuild |= featureLevel > 3 && site.hasUnknownLabels();
         if (command instanceof Retire) {
+            // The rebuild has lost what the site had reported. A receiver can still restore a merged site's watermark.
+            if (featureLevel > 3 && site.awaited && !site.reachable && !merges.isMerged(site.logId)) {
+                sites.startGeneration(site, versionEra, stamp.epochMs());
+            }
             return sites.retire(site);
         } else if (featureLevel > 2) {
             String refusal = sites.findResetRefusal(site);

@@ -213,11 +213,7 @@ public final class SiteRegistry {
 
     /** At feature level 1 this makes a retired site active, as the replicas of release 0.1 do. */
     void reset(SiteRecord site, int featureLevel, int versionEra, long epochMs) {
-        // A rebuilt cluster does not know the generation of a site that has not connected.
-        boolean isUnknown = site.logId == 0 && site.generation == 1;
-        int unknownGeneration =
-                versionEra > 0 ? VersionEra.getMinGeneration(versionEra) : (int) (epochMs / MS_PER_GENERATION);
-        site.generation = Math.max(site.generation + 1, isUnknown ? unknownGeneration : 0);
+        startGeneration(site, versionEra, epochMs);
         // A merged site keeps its log, because a receiver can still report that.
         setLogId(site, rankings.catalog.merges().containsKey(site.logId) ? site.logId : 0);
         site.awaited = false;
@@ -227,6 +223,14 @@ public final class SiteRegistry {
             site.state = SiteState.ACTIVE;
         }
         discardReports(site);
+    }
+
+    void startGeneration(SiteRecord site, int versionEra, long epochMs) {
+        // A rebuilt cluster does not know the generation of a site that has not connected.
+        boolean isUnknown = site.logId == 0 && site.generation == 1;
+        int unknownGeneration =
+                versionEra > 0 ? VersionEra.getMinGeneration(versionEra) : (int) (epochMs / MS_PER_GENERATION);
+        site.generation = Math.max(site.generation + 1, isUnknown ? unknownGeneration : 0);
     }
 
     void discardReports(SiteRecord site) {

@@ -1,0 +1,17 @@
+# A log that was nested in a receiver's directory could go to two sites
+
+**Found by** a model testing the operator's tools.
+
+**Symptom.** Each command succeeded, and the rankings were then blocked with `merge_conflict` without a time bound.
+
+| History | Cause |
+|---|---|
+| A receiver is reset, its merge is repeated, and its old directory is then merged too | The request named only the directory's own log |
+| The same in the other order | The registered receiver had the same id, or was given up |
+| Two nested merges are repeated after the last receiver has gained a label | The check asked whether any ranking counts the log there, and the regional one still had it at the first receiver |
+
+**Fix.** The request names the nested logs. The leader refuses it if, in any ranking that it would move, a third site's certificate counts one of the directory's logs.
+
+**Cost.** The events of a reset receiver's old directory cannot be merged once a log in it counts elsewhere, because merged counts cannot be separated. Merge that directory first.
+
+**Tests.** The scenarios `nested-log-is-merged-again`, `nested-log-has-moved` and `nested-log-in-unmoved-ranking`.
