@@ -11,3 +11,5 @@
 **Cost.** A lost site of the roster keeps new and reset sites from ingesting until an operator retires it.
 
 **Test.** The scenario `empty-log-in-rebuild`.
+
+The same cause had two more symptoms, which the fix ends too: an empty site took a merged site's id, and new sites formed the majority that gives a second rebuild its versions, which then fell.

@@ -15,3 +15,11 @@
 **Cost.** The events of a reset receiver's old directory cannot be merged once a log in it counts elsewhere, because merged counts cannot be separated. Merge that directory first.
 
 **Tests.** The scenarios `nested-log-is-merged-again`, `nested-log-has-moved` and `nested-log-in-unmoved-ranking`.
+
+The same tester found three more:
+
+| History | Cause | Fix | Scenario |
+|---|---|---|---|
+| An idle receiver's backup from before its merge is merged, and blocks every ranking | Only the log's own watermark was compared | The directory must have each log that its site has reported | `backup-lacks-a-merge` |
+| A refusal advises resetting a receiver that is itself merged, which strands its directory | One advice for both cases | It names the outer directory | `nested-merge-is-repeated` |
+| Release 0.3 has merged and then rebuilt, so no watermark covers the log, and its loss is `live` | Only a log with a site was registered | The cluster adds the site `log-LOG_ID` | `reported-log-without-a-site` |

@@ -9,3 +9,6 @@
 - **Wrong guess:** JUnit's `[23]` is the 23rd seed, so I first repeated the wrong one.
 - **Cost:** one read of each temporary file when a shorter copy is found.
 - **Test:** `RepeatedContentTest.prefersTheTemporaryNameToItsPartialArchiveWhenTheLiveInodeIsUnchanged`.
+
+A model testing the shipper found the same behind a link to the file: with logrotate's `renamecopy`, 1.0 million lines counted as 1.4 to 1.7 million. The temporary file beside the link's target was
+not listed. It now is (`VanishedFileTest.growingCopyOfALinkTargetsTemporaryFileCountsOnce`).

@@ -12,3 +12,6 @@ a poll explain one archive avoided that, but lost the lines since that poll, as 
 That exit is the known-bug case `xz-copytruncate-stops-follower`. Reading the archive needs a decoder for each format, which was not added.
 
 **Test.** `VanishedFileTest`.
+
+Another such model found that an archive was skipped if `ship` had read only a CSV header, which the next generation repeats. A fingerprint under 1 KiB no longer shows that nothing was rotated
+(`stopsAtAnUnsupportedArchiveAlthoughTheLiveFileStartsAlike`).

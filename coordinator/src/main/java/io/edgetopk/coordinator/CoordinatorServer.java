@@ -248,11 +248,11 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public void sampleAnswers(AppliedState previous, AppliedState current) {
             sampler.sampleAnswers(previous, current, answerHistory);
+            periodCloser.handleNewState(previous, current, MonotonicClock.getNowMs());
         }
 
         @Override
         public void handleNewState(AppliedState previous, AppliedState current) {
-            periodCloser.handleNewState(previous, current, MonotonicClock.getNowMs());
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());
             }

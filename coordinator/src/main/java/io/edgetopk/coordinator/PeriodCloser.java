@@ -55,6 +55,10 @@ final class PeriodCloser {
     /** What this replica has done for one due period. */
     private static final class Attempt {
         final long startedAtMs;
+
+        /** The first that was proved, which every replica stores, however often its write fails. */
+        Optional<PeriodAnswer> finalAnswer = Optional.empty();
+
         Optional<CompletableFuture<?>> finalWrite = Optional.empty();
 
         /** The peers have then stored an earlier version, and a time that has an answer keeps it. */
@@ -146,9 +150,11 @@ final class PeriodCloser {
     private Optional<Window.Closing> advanceDuePeriod(
             AppliedState state, PublishedRanking ranking, ClosingPeriod closing, Attempt attempt, long monotonicMs) {
         if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)) {
-            Optional<PeriodAnswer> finalAnswer = closing.findAnswer(ranking).filter(PeriodAnswer::isFinal);
-            attempt.isFinalInSnapshot |= state.isFromSnapshot() && finalAnswer.isPresent();
-            attempt.finalWrite = finalAnswer
+            if (attempt.finalAnswer.isEmpty()) {
+                attempt.finalAnswer = closing.findAnswer(ranking).filter(PeriodAnswer::isFinal);
+                attempt.isFinalInSnapshot = state.isFromSnapshot() && attempt.finalAnswer.isPresent();
+            }
+            attempt.finalWrite = attempt.finalAnswer
                     .filter(unused -> !attempt.isFinalInSnapshot || environment.isHistoryCopied(ranking))
                     .map(answer -> environment.storeAnswer(ranking, answer));
         }

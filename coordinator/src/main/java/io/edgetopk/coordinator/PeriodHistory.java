@@ -3,6 +3,7 @@ package io.edgetopk.coordinator;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.ranking.Window;
@@ -59,7 +60,10 @@ final class PeriodHistory {
         if (oldest.filter(proved -> proved.periodStart().equals(start)
                         && !proved.answer().sites().isEmpty())
                 .isPresent()) {
-            return CompletableFuture.completedFuture(oldest);
+            // A later proof of a final answer can differ from the first, which is the one that is stored.
+            return oldest.get().isFinal()
+                    ? Futures.failAsUnavailable("this replica has not stored the period's final answer yet")
+                    : CompletableFuture.completedFuture(oldest);
         }
         boolean isClosed =
                 closing == null || start.toEpochMilli() < closing.window().startMs();

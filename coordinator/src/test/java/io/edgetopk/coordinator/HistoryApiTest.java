@@ -1,13 +1,17 @@
 package io.edgetopk.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.HourFiles;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.ranking.Window;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -18,9 +22,12 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,6 +130,37 @@ class HistoryApiTest {
         Files.delete(listFiles(samples).first());
 
         assertThat(cluster.sendGet("c1", path).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void finalAnswerIsServedOnlyOnceItIsStored() {
+        var calendar = new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC);
+        var states = new StateSequence();
+        states.closing = new Window.Closing(calendar, 0, StateSequence.START_MS, true);
+        states.closingSites = states.sites;
+        states.applyEntry(2 * StateSequence.HOUR_MS);
+        PublishedRanking ranking = states.current.rankings().get("r");
+        try (var history =
+                new AnswerHistory(directory.resolve("other"), Duration.ofDays(1), cluster.getReplica("c1"))) {
+            history.setRankings(Set.of(ranking.getPeriodDirectory()), true, 0, 4);
+            await().atMost(TestCoordinators.TIMEOUT).until(() -> history.isCopied(ranking.getPeriodDirectory()));
+            var periods = new PeriodHistory(history);
+            Supplier<Optional<PeriodAnswer>> query =
+                    () -> periods.findAnswer(states.current, ranking, calendar, StateSequence.START_MS)
+                            .join();
+            assertThatThrownBy(query::get).hasMessageContaining("has not stored the period's final answer");
+
+            periods.addAnswer(
+                            ranking,
+                            states.current
+                                    .closings()
+                                    .get("r")
+                                    .findAnswer(ranking)
+                                    .orElseThrow())
+                    .join();
+
+            assertThat(query.get()).get().matches(PeriodAnswer::isFinal);
+        }
     }
 
     private static SortedSet<Path> listFiles(Path parent) throws IOException {

@@ -63,6 +63,7 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         applyEntry(GRACE_END_MS + 2000);
         assertThat(commands).isEmpty();
         assertThat(stored).hasSize(2).allMatch(PeriodAnswer::isFinal);
+        assertThat(stored.get(1)).as("the repeated write").isEqualTo(stored.get(0));
 
         write.complete(null);
         applyEntry(GRACE_END_MS + 3000);

@@ -154,13 +154,14 @@ final class CopyDetector {
     private void compareFiles(FileStatus file, FileStatus other, boolean reportsAmbiguity) throws IOException {
         boolean isLive = file.equals(listing.live());
         int index = matcher.getIndex(other);
+        // A file can grow meanwhile, so only what it had before the comparison is known to be repeated.
+        boolean isFileDistinctive = parseSample(file, Long.MAX_VALUE).isDistinctive();
         if (isPrefix(file, other)) {
-            boolean isDistinctive = parseSample(file, Long.MAX_VALUE).isDistinctive();
-            if (!isLive && (!canBeSeparate(file, other) || (isDistinctive && other.equals(listing.live())))) {
+            if (!isLive && (!canBeSeparate(file, other) || (isFileDistinctive && other.equals(listing.live())))) {
                 originalsByCopy.put(file, other);
                 return;
             } else if (!isLive || index < 0 || !isPrefix(other, file)) {
-                if (isDistinctive && reportsAmbiguity && !isCopy(other) && (!isLive || index >= 0)) {
+                if (isFileDistinctive && reportsAmbiguity && !isCopy(other) && (!isLive || index >= 0)) {
                     reportAmbiguity(file, "repeats the first lines of " + other.path());
                 }
                 return;
@@ -168,7 +169,9 @@ final class CopyDetector {
         }
         if (index < 0) {
             return;
-        } else if (!isPrefix(other, file)) {
+        }
+        boolean isDistinctive = parseSample(other, Long.MAX_VALUE).isDistinctive();
+        if (!isPrefix(other, file)) {
             if (reportsAmbiguity && !isLive && !matcher.isOldGeneration(file) && haveEqualTimedHeads(file, other)) {
                 reportAmbiguity(file, "has the first lines of " + other.path() + ", and then others");
             }
@@ -177,7 +180,6 @@ final class CopyDetector {
             return;
         }
         FileCursor cursor = cursors.get(index);
-        boolean isDistinctive = parseSample(other, Long.MAX_VALUE).isDistinctive();
         boolean hasCursorInode = other.inode() == cursor.inode();
         if (isLive
                 ? matcher.hasSameInode(index, other) && listing.rotated().contains(other)
@@ -258,6 +260,8 @@ final class CopyDetector {
     private ContentSample parseSample(FileStatus file, long endOffset) throws IOException {
         try (LogFile content = LogFile.open(file)) {
             return content.parseSample(endOffset, format);
+        } catch (AccessDeniedException e) {
+            return ContentSample.parse("", format);
         }
     }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The directory of a followed path at one moment. If the path is a symbolic link, its target's rotations belong to it too.
  *
  * @param live the file at the path itself
+ * @param target the result of {@link #findLinkTarget}
  * @param rotated the files with names such as {@code access.log.2.gz} or {@code access.log-20270107}, oldest first
  * @param ages what the name of each rotated file states, and of each archive that is being written from one
  * @param others all other files, one of which can be the log after a rename by hand
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RotationListing(
         @Nullable FileStatus live,
+        Path target,
         List<FileStatus> rotated,
         Map<FileStatus, Age> ages,
         List<FileStatus> others,
@@ -43,8 +45,8 @@ record RotationListing(
         Set<FileStatus> unorderedFiles,
         Set<String> archivedPaths,
         boolean hasBirthTimes) {
-    static final RotationListing EMPTY =
-            new RotationListing(null, List.of(), new HashMap<>(), List.of(), List.of(), Set.of(), Set.of(), false);
+    static final RotationListing EMPTY = new RotationListing(
+            null, Path.of(""), List.of(), new HashMap<>(), List.of(), List.of(), Set.of(), Set.of(), false);
 
     /** The kernel's limit. */
     private static final int MAX_LINK_COUNT = 40;
@@ -54,7 +56,7 @@ record RotationListing(
         Path target = findLinkTarget(path);
         var files = new ArrayList<>(listSiblings(path, sibling -> true));
         if (!Objects.equals(target.getParent(), path.toAbsolutePath().getParent())) {
-            files.addAll(listSiblings(target, sibling -> RotationNames.isRotationOfLinkTarget(target, sibling)));
+            files.addAll(listSiblings(target, sibling -> sibling.toString().startsWith(target.toString())));
         }
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
@@ -98,7 +100,7 @@ record RotationListing(
         boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
                 .anyMatch(status -> status.createdNs() != status.modifiedNs());
         return new RotationListing(
-                live, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
+                live, target, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
     }
 
     /**
@@ -150,6 +152,7 @@ record RotationListing(
                 ? this
                 : new RotationListing(
                         live,
+                        target,
                         Stream.concat(Stream.of(file), rotated.stream()).toList(),
                         ages,
                         others.stream()
@@ -161,11 +164,12 @@ record RotationListing(
                         hasBirthTimes);
     }
 
-    /** Returns the other files whose names begin with that of the live file, such as {@code access.log.1.tmp}. */
+    /** Returns the other files whose names begin with that of the live file or its target, such as {@code access.log.1.tmp}. */
     List<FileStatus> listTemporaryFiles() {
         return others.stream()
                 .filter(file -> live != null
-                        && file.path().toString().startsWith(live.path().toString()))
+                        && Stream.of(live.path(), target)
+                                .anyMatch(name -> file.path().toString().startsWith(name.toString())))
                 .toList();
     }
 

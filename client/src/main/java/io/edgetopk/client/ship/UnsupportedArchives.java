@@ -26,7 +26,10 @@ final class UnsupportedArchives {
             FileCursor cursor = cursors.get(index);
             FileStatus match = matcher.getMatch(index);
             boolean isLive = cursor.kind() == Kind.LIVE;
-            if (isLive ? matcher.canHaveNewGenerations() : match == null && cursor.hasRemainingContent()) {
+            // A new generation can repeat a short fingerprint, such as a header.
+            boolean canBeRotated =
+                    matcher.canHaveNewGenerations() || cursor.position().offset() < ReadPosition.FINGERPRINT_LENGTH;
+            if (isLive ? canBeRotated : match == null && cursor.hasRemainingContent()) {
                 unshippedSinceNs = Math.min(unshippedSinceNs, cursor.modifiedNs());
             }
             boolean isShipped = match == null

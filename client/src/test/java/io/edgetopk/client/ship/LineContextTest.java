@@ -1,7 +1,12 @@
 package io.edgetopk.client.ship;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +58,29 @@ class LineContextTest extends ShipTestBase {
             log.append(text);
         }
         assertFollowed("/a\n/c\n/d\n" + (firstKey == null ? "" : firstKey));
+    }
+
+    /** While the live file has only its header, it is a prefix of every archive. */
+    @Test
+    void rowsThatArriveDuringAResolutionAreNoAmbiguity() throws IOException {
+        configure("format=csv", false);
+        log.useSystemClock();
+        var expected = new StringBuilder();
+        var random = new SplittableRandom(1);
+        log.append("key\n");
+        for (int index = 0; index < 60; index++) {
+            String rows = TestLog.createLines("generation " + index);
+            long delayNs = random.nextLong(5_000_000);
+            CompletableFuture<Void> write = CompletableFuture.runAsync(() -> {
+                LockSupport.parkNanos(delayNs);
+                assertThatCode(() -> log.append(rows)).doesNotThrowAnyException();
+            });
+            follower.pollUntilIdle();
+            write.join();
+            assertFollowed(expected.append(rows).toString());
+            log.rotateByRename();
+            log.append("key\n");
+        }
     }
 
     @Test

@@ -140,6 +140,40 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed(A);
     }
 
+    /** The new generation repeats the header, which is all that the cursor knows of the old one. */
+    @Test
+    void stopsAtAnUnsupportedArchiveAlthoughTheLiveFileStartsAlike() throws IOException {
+        configure("format=csv", false);
+        log.append("key\n");
+        assertFollowed("");
+        follower.close();
+        log.append(A);
+        writeXzArchive(".1");
+        log.touch(".1.xz");
+        log.truncate();
+        log.append("key\n" + B);
+
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("access.log.1.xz");
+    }
+
+    /** As logrotate's {@code renamecopy} does. */
+    @Test
+    void growingCopyOfALinkTargetsTemporaryFileCountsOnce() throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("www.log"));
+        Files.createSymbolicLink(log.getPath(""), target.getPath(""));
+        target.append(A + B);
+        assertFollowed(A + B);
+        Files.move(target.getPath(""), target.getPath(".tmp"));
+        target.append(C);
+        target.appendTo(".1", A);
+        assertFollowed(A + B + C);
+        target.appendTo(".1", B);
+        assertFollowed(A + B + C);
+        Files.delete(target.getPath(".tmp"));
+        assertFollowed(A + B + C);
+    }
+
     /** As {@code cronolog --symlink} does. */
     @ParameterizedTest
     @CsvSource({"data, access.log, false", "data, access.log, true", "logs, www.log, true"})

@@ -156,6 +156,7 @@ public final class MergeRegistry {
     boolean reconcile(boolean wasRosterIncomplete) {
         boolean hasRetired = false;
         needsReconciliation = false;
+        registerUnknownLogs();
         List<MergedSites.Merge> counted = new ArrayList<>();
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
             for (MergedSites.Merge merge : MergedSites.find(
@@ -189,6 +190,25 @@ public final class MergeRegistry {
             }
         }
         return hasRetired;
+    }
+
+    /** Adds a site for each reported log that has none: a rebuild loses the site of a merge that release 0.3 has made. */
+    private void registerUnknownLogs() {
+        SortedMap<Long, LogSummary> unknownLogs = new TreeMap<>();
+        for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
+            rankings.get(entry.id()).sites.values().stream()
+                    .flatMap(ranked -> ranked.certificate.coverage().mergedLogs().stream())
+                    .filter(log -> !isMerged(log.logId()) && findSite(log.logId()) == null)
+                    .forEach(log -> unknownLogs
+                            .computeIfAbsent(log.logId(), id -> new LogSummary(id, log.watermark(), new TreeMap<>()))
+                            .rankings()
+                            .put(entry.getCountsId(), LogSummary.Ranking.UNKNOWN));
+        }
+        for (LogSummary log : unknownLogs.values()) {
+            if (findUnregisteredLogRefusal(log.logId()) == null) {
+                registerLog(log);
+            }
+        }
     }
 
     /** Returns the merged sites whose watermarks a rebuild has lowered, because no receiver reports them in a ranking that they had. */
@@ -274,19 +294,30 @@ public final class MergeRegistry {
         RegisteredMerge registered = getMerges().get(source.log().logId());
         String previousId = registered == null ? findUnregisteredReceiverId(source) : registered.receiverId();
         if (!source.mayContainHistory(site.certifiedIncarnationId, site.certifiedWatermark)
+                || lacksReportedMerge(site, source)
                 || (registered != null
                         && source.log().watermark() < registered.log().watermark())) {
             return "the directory lacks events that site " + site.id
                     + " has reported: merge its final directory, not a backup or a fork";
         } else if (!previousId.isEmpty() && !previousId.equals(receiver.id) && !mayReplace(previousId, receiver)) {
+            SiteRecord previous = sites.find(previousId);
             return "site " + site.id + " is merged into site " + previousId + ", so its events would count twice:"
-                    + " merge it into that site again, or reset and then retire that site first";
+                    + (previous != null && isMerged(previous.logId)
+                            ? " merge the directory of that site, which has them"
+                            : " merge it into that site again, or reset and then retire that site first");
         }
         var writer = new BitWriter();
         getMerges().values().forEach(merge -> merge.write(writer));
         return registered == null && writer.getByteCount() > MAX_BYTES
                 ? "the cluster's registered merges have reached their limit of " + MAX_BYTES + " bytes"
                 : null;
+    }
+
+    private boolean lacksReportedMerge(SiteRecord site, MergeSource source) {
+        return rankings.getAll().stream()
+                .flatMap(ranking -> Stream.ofNullable(ranking.sites.get(site.id)))
+                .flatMap(ranked -> ranked.certificate.coverage().mergedLogs().stream())
+                .anyMatch(log -> !source.nestedLogIds().contains(log.logId()));
     }
 
     /** Describes a third site that counts a log of {@code source} in a ranking which the merge would move, or returns null. */

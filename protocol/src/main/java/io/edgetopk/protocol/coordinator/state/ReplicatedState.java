@@ -110,8 +110,7 @@ public final class ReplicatedState {
         String error = null;
         boolean mayDefer = true;
         boolean wasRosterIncomplete = !sites.getAwaitedIds().isEmpty();
-        merges.needsReconciliation |=
-                wasRosterIncomplete && !rankings.catalog.merges().isEmpty();
+        merges.needsReconciliation |= wasRosterIncomplete;
         List<Integer> scheduledIds = List.of();
         if (command instanceof Batch batch) {
             if (batch.term() == term && batch.number() > batchNumber) {
