@@ -211,9 +211,11 @@ public final class ExpectedLog {
     }
 
     /** Returns an event that a wrong clock has moved across {@code windowStartMs} from further than {@code toleranceMs}. */
-    Optional<Event> findMistimedEvent(long first, long watermark, long windowStartMs, long toleranceMs) {
+    Optional<Event> findMistimedEvent(
+            RankingDefinition definition, long first, long watermark, long windowStartMs, long toleranceMs) {
         return timeErrorsMs.keySet().stream()
                 .filter(batch -> batch.getFirst() >= first && includes(findBatch(watermark), batch))
+                .filter(batch -> LabelHistory.hasLabels(batch.labels, definition))
                 .flatMap(batch -> batch.events.stream())
                 .filter(event -> event.timeMs() >= windowStartMs
                         ? event.trueTimeMs() < windowStartMs - toleranceMs

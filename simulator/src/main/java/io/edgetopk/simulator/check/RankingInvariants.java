@@ -54,7 +54,7 @@ public final class RankingInvariants {
         this.expectedLogs = expectedLogs;
         this.keys = keys;
         this.definition = definition;
-        windowInvariants = new WindowInvariants(definition.window(), createdAtMs, expectedLogs, clocks);
+        windowInvariants = new WindowInvariants(definition, createdAtMs, expectedLogs, clocks);
         Map<Key, Integer> keyIds = new HashMap<>();
         keys.forEach(key -> keyIds.put(key, keyIds.size()));
         expectedLogs

@@ -2,13 +2,14 @@ package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** Checks one ranking's window against the true time, whatever the wall clocks show. */
-record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
+record WindowInvariants(
+        RankingDefinition definition, long createdAtMs, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
     private static final long FRESHNESS_BOUND_MS = AnswerChecker.FRESHNESS_BOUND_US / 1000;
 
     /** A site logs the times of its batches to within this. */
@@ -16,7 +17,7 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
 
     /** Checks {@code answer}, which a client can read at the true time {@code epochMs}. */
     void checkAnswer(Answer answer, long epochMs) {
-        for (Answer.Site site : window.isAllTime() ? List.<Answer.Site>of() : answer.sites()) {
+        for (Answer.Site site : definition.window().isAllTime() ? List.<Answer.Site>of() : answer.sites()) {
             if (!site.stale()) {
                 checkStart(
                         answer,
@@ -24,20 +25,21 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
                         epochMs - FRESHNESS_BOUND_MS - clocks.getMaxHiddenErrorMs(site.id()),
                         epochMs + clocks.getMaxUnflaggedLeadMs(site.id()));
                 listCountedLogs(answer, site).forEach(log -> checkEventTimes(answer, log));
-            } else if (site.reachable() && site.windowStartMs() > window.getStartMs(epochMs)) {
+            } else if (site.reachable()
+                    && site.windowStartMs() > definition.window().getStartMs(epochMs)) {
                 checkStart(answer, site, epochMs, epochMs + clocks.getMaxLeadMs());
             }
         }
     }
 
     boolean startsAhead(Answer.Site site) {
-        return clocks.startsAhead(window, site.windowStartMs());
+        return clocks.startsAhead(definition.window(), site.windowStartMs());
     }
 
     boolean excusesStaleFlag(Answer answer, Answer.Site site) {
         List<String> logSiteIds =
                 listCountedLogs(answer, site).stream().map(Answer.Site::id).toList();
-        return clocks.excusesStaleFlag(site.id(), logSiteIds, window, site.windowStartMs())
+        return clocks.excusesStaleFlag(site.id(), logSiteIds, definition.window(), site.windowStartMs())
                 || listCountedLogs(answer, site).stream().anyMatch(log -> hasAdoptionGap(site, log));
     }
 
@@ -45,10 +47,10 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
     private boolean hasAdoptionGap(Answer.Site site, Answer.Site log) {
         long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
                 .getMaxBatchTimeMsBefore(log.first(), log.watermark());
-        return !window.isAllTime()
+        return !definition.window().isAllTime()
                 && createdAtMs != RankingCatalog.UNKNOWN_TIME
                 && timeMs > createdAtMs + FRESHNESS_BOUND_MS
-                && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), window);
+                && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), definition.window());
     }
 
     /**
@@ -56,8 +58,8 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
      * site has dropped no event because of one wrong clock.
      */
     private void checkStart(Answer answer, Answer.Site site, long minEpochMs, long maxEpochMs) {
-        long earliestMs = window.getStartMs(minEpochMs);
-        long latestMs = window.getStartMs(maxEpochMs);
+        long earliestMs = definition.window().getStartMs(minEpochMs);
+        long latestMs = definition.window().getStartMs(maxEpochMs);
         if (site.windowStartMs() < earliestMs || site.windowStartMs() > latestMs) {
             throw new PromiseViolation("P4: version=" + answer.version() + " has " + site + ", expected a start in "
                     + earliestMs + ".." + latestMs);
@@ -68,6 +70,7 @@ record WindowInvariants(Window window, long createdAtMs, Map<String, ExpectedLog
     private void checkEventTimes(Answer answer, Answer.Site site) {
         Objects.requireNonNull(expectedLogs.get(site.id()))
                 .findMistimedEvent(
+                        definition,
                         site.first(),
                         site.watermark(),
                         site.windowStartMs(),
