@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
+import java.io.PushbackReader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
@@ -54,6 +56,17 @@ final class JsonRecordParser implements LineParser {
         final Map<String, PathNode> children = new HashMap<>();
         int fieldIndex = -1;
         boolean isKeyField;
+    }
+
+    /** The end of the last element or bracket that has been read. */
+    private static final class DocumentPosition {
+        int index;
+        int elementCount;
+        boolean isInArray;
+
+        DocumentPosition(int index) {
+            this.index = index;
+        }
     }
 
     private final ParsedRecord record;
@@ -108,35 +121,34 @@ final class JsonRecordParser implements LineParser {
             detail = e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage();
         }
         releaseBuffers(); // The parser is inside the invalid record, so the next line needs a new one.
-        if (++syntaxErrorCount > MAX_SYNTAX_ERRORS) {
-            throw new InvalidInputException(
-                    "more than " + MAX_SYNTAX_ERRORS + " objects have syntax errors; the last: " + detail, true);
-        }
+        countSyntaxError(detail);
         return Rejection.INVALID_JSON;
     }
 
-    /** Reads arrays of objects and objects back to back. A syntax error throws, as the next object cannot be found. */
+    /**
+     * Reads arrays of objects and objects back to back. A syntax error throws, as the next object cannot be found. An
+     * element beyond a limit is only rejected.
+     */
     void parseDocument(byte[] bytes, int start, int end, ElementHandler handler) {
         releaseBuffers();
-        setText(bytes, start, end, true);
-        int number = 0;
-        try (JsonParser json = FACTORY.createParser(reader)) {
-            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-                if (token != JsonToken.START_ARRAY) {
-                    handler.handleElement(++number, readElement(json));
-                    continue;
+        var position = new DocumentPosition(start);
+        while (true) {
+            try {
+                readElements(bytes, end, position, handler);
+                return;
+            } catch (StreamConstraintsException e) {
+                position.index = JsonValues.findValueEnd(bytes, position.index, end);
+                if (position.index < 0) {
+                    throw createDocumentError(bytes, start, e);
                 }
-                while (json.nextToken() != JsonToken.END_ARRAY) {
-                    handler.handleElement(++number, readElement(json));
-                }
+                countSyntaxError(e.getOriginalMessage());
+                record.clear(false);
+                handler.handleElement(++position.elementCount, Rejection.JSON_LIMIT);
+            } catch (JsonProcessingException e) {
+                throw createDocumentError(bytes, start, e);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (JsonProcessingException e) {
-            JsonLocation location = e.getLocation();
-            String position =
-                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-            throw new InvalidInputException("invalid JSON" + position + ": " + e.getOriginalMessage(), true);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
@@ -159,13 +171,66 @@ final class JsonRecordParser implements LineParser {
         offsetToIndex = reader.setRange(bytes, start, end, isLast);
     }
 
+    private void countSyntaxError(@Nullable String detail) {
+        if (++syntaxErrorCount > MAX_SYNTAX_ERRORS) {
+            throw new InvalidInputException(
+                    "more than " + MAX_SYNTAX_ERRORS + " objects have syntax errors; the last: " + detail, true);
+        }
+    }
+
+    /** Reads from {@code position} with a new parser, which first gets a prefix that restores the state of an array. */
+    private void readElements(byte[] bytes, int end, DocumentPosition position, ElementHandler handler)
+            throws IOException {
+        setText(bytes, position.index, end, true);
+        String prefix = position.isInArray ? "[{}" : "";
+        offsetToIndex -= prefix.length();
+        var input = new PushbackReader(reader, Math.max(1, prefix.length()));
+        input.unread(prefix.toCharArray());
+        try (JsonParser json = FACTORY.createParser(input)) {
+            for (int index = 0; index < prefix.length(); index++) {
+                json.nextToken();
+            }
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token == (position.isInArray ? JsonToken.END_ARRAY : JsonToken.START_ARRAY)) {
+                    position.isInArray = !position.isInArray;
+                } else {
+                    Rejection rejection = readElement(json);
+                    handler.handleElement(++position.elementCount, rejection);
+                }
+                position.index = getIndex(json.currentLocation());
+            }
+        }
+    }
+
+    private int getIndex(JsonLocation location) {
+        return (int) (location.getCharOffset() + offsetToIndex);
+    }
+
+    /** Jackson's own line numbers start again after each skipped element. */
+    private InvalidInputException createDocumentError(byte[] bytes, int start, JsonProcessingException cause) {
+        String position = "";
+        if (cause.getLocation() != null) {
+            int errorIndex = Math.min(getIndex(cause.getLocation()), textEnd);
+            int lineNumber = 1;
+            int lineStart = start;
+            for (int index = start; index < errorIndex; index++) {
+                if (bytes[index] == '\n') {
+                    lineNumber++;
+                    lineStart = index + 1;
+                }
+            }
+            position = " at line " + lineNumber + ", column " + (errorIndex - lineStart + 1);
+        }
+        return new InvalidInputException("invalid JSON" + position + ": " + cause.getOriginalMessage(), true);
+    }
+
     private @Nullable Rejection readElement(JsonParser json) throws IOException {
         record.clear(false);
         if (json.hasToken(JsonToken.START_OBJECT)) {
             readObject(json, root);
             return null;
         }
-        json.skipChildren();
+        json.skipChildren().finishToken();
         return Rejection.INVALID_JSON;
     }
 
@@ -183,7 +248,7 @@ final class JsonRecordParser implements LineParser {
             } else if (node == null || node.fieldIndex < 0 || token == JsonToken.START_ARRAY) {
                 json.skipChildren();
             } else {
-                int start = (int) (json.currentTokenLocation().getCharOffset() + offsetToIndex);
+                int start = getIndex(json.currentTokenLocation());
                 if (token == JsonToken.VALUE_STRING) {
                     setStringField(node.fieldIndex, start + 1, json.getTextLength());
                 } else if (token.isNumeric() || (token.isBoolean() && !node.isKeyField)) {

@@ -12,6 +12,7 @@ public enum Rejection {
             "the line has neither a virtual-host prefix nor an absolute request target; use --key path, or log $host. A host that is an address needs --log-format"),
     MISSING_PATH("the request target has no path, as in OPTIONS * and CONNECT"),
     INVALID_JSON("not a single valid JSON object on one line"),
+    JSON_LIMIT("the JSON value is nested over 64 levels deep, or has a field name or a number that is too long"),
     INVALID_COLUMNS("the line does not have the columns of the header, or has an unclosed quote"),
     MISSING_HEADER("no #Fields line precedes the line"),
     MISSING_WRAPPER("the line lacks the syslog, CRI or Docker wrapper that was named"),

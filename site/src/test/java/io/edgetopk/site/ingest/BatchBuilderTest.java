@@ -223,6 +223,49 @@ class BatchBuilderTest {
         assertThatThrownBy(() -> parseText(JSON, "[".repeat(100_000))).hasMessageContaining("nesting depth");
     }
 
+    /** Each X is an element beyond a limit. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[A,X,B]",
+                "[X,A,X ,\r\n X,B,X]",
+                "X A\nX X B X",
+                "[A,X][X] X [B]",
+                "[\"s\",X,A,1,X,B]",
+                "1 X A B"
+            })
+    void elementBeyondAJsonLimitIsRejectedAlone(String layout) {
+        List<String> excessiveElements = List.of(
+                "{\"key\":\"x\",\"" + "n".repeat(1025) + "\":\"}]\\\"\\\\\"}",
+                "{\"" + "n".repeat(20_000) + "\":1,\"key\":\"x\"}",
+                "{\"key\":\"x\",\"y\":" + "[".repeat(10_000) + "{\"key\":\"y\"}" + "]".repeat(10_000) + "}",
+                "{\"key\":\"x\",\"y\":" + "1".repeat(5000) + "}",
+                "1".repeat(5000));
+        String body = layout.replace("A", "{\"key\":\"a\"}").replace("B", "{\"key\":\"b\"}");
+        List<Long> expectedNumbers =
+                parseText(JSON, body.replace("X", "null")).getRejections().getFirstErrors().stream()
+                        .map(RecordError::line)
+                        .toList();
+        for (String element : excessiveElements) {
+            BatchBuilder parsed = parseText(JSON, body.replace("X", element));
+            assertThat(getKeys(parsed)).containsExactly("a", "b");
+            assertThat(parsed.getRejections().getFirstErrors())
+                    .extracting(RecordError::line)
+                    .isEqualTo(expectedNumbers);
+        }
+    }
+
+    @Test
+    void syntaxErrorAfterAnElementBeyondALimitHasItsOwnPosition() {
+        String element = "{\"" + "n".repeat(1025) + "\":\n1}";
+        assertThatThrownBy(() -> parseText(JSON, "[" + element + ",\n{\"key\" 1}]"))
+                .hasMessageContaining("line 3, column 8");
+        assertThatThrownBy(() -> parseText(JSON, "[" + element + ",{\"key\":\"a\"}"))
+                .hasMessageContaining("end-of-input");
+        assertThatThrownBy(() -> parseText(JSON, "[" + element + "{\"key\":\"a\"}]"))
+                .hasMessageContaining("comma");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {JSON, NDJSON})
     void invalidUtf8MattersOnlyInsideTheKey(String mediaType) {
