@@ -5,8 +5,8 @@
 #   edgetopk certs --dir pki --coordinator c-0=c-0.coordinator,c-1=c-1.coordinator,c-2=c-2.coordinator --site s1=site
 #   for id in c-0 c-1 c-2 s1; do kubectl create secret generic tls-$id --from-file=pki/$id; done
 #   kubectl create secret generic edgetopk-ca --from-file=pki/ca.crt
-#   for scope in read admin ingest site-admin; do openssl rand -hex 32 > $scope.token; done
-#   kubectl create secret generic edgetopk-tokens --from-file=read.token --from-file=admin.token --from-file=ingest.token --from-file=site-admin.token
+#   for scope in read admin ingest site-admin ship-metrics; do openssl rand -hex 32 > $scope.token; done
+#   kubectl create secret generic edgetopk-tokens --from-file=read.token --from-file=admin.token --from-file=ingest.token --from-file=site-admin.token --from-file=ship-metrics.token
 #   kubectl apply -f kubernetes.yaml
 #   kubectl exec c-0 -- edgetopk init --url https://c-0.coordinator:7000 --ca-file /tls/ca.crt --token-file /tokens/admin.token
 #
@@ -193,6 +193,8 @@ spec:
             - --follow
             - --state-dir=/state
             - --metrics-listen=0.0.0.0:7300
+            - --read-token-file=/tokens/ship-metrics.token
+            - --allow-insecure-http # A shipper has no certificate. Its token is valid only for the shippers' metrics.
             - /var/log/nginx/access.log
           securityContext: # The kubelet creates the state directory for root. Group 4 (adm) may read Debian's logs.
             runAsUser: 0
@@ -218,4 +220,6 @@ spec:
           secret:
             secretName: edgetopk-tokens
             defaultMode: 0400
-            items: [{key: ingest.token, path: ingest.token}]
+            items:
+              - {key: ingest.token, path: ingest.token}
+              - {key: ship-metrics.token, path: ship-metrics.token}

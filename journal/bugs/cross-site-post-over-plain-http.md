@@ -11,8 +11,7 @@ confirmed.
 **Fix.** A write must be same-origin by `Sec-Fetch-Site`, or else by an `Origin` that equals a `Host` which no stranger's DNS can
 resolve. A loopback server without tokens and HTTPS requires such a `Host` for reads too.
 
-**Attempts and limits.** With `--allow-insecure-http` and no token, a rebinding page can still read. Its GET is the same request
-as that of the dashboard under a host name that the server does not know, so only a token separates them.
+**Attempts and limits.** With `--allow-insecure-http` and no token, a rebinding page could still read, until [a later fix](rebound-name-reads-without-token.md).
 
 **Cost.** A loopback server without tokens needs `--allow-insecure-http` to be reached under a name with a dot, other than that of
 `--listen`.

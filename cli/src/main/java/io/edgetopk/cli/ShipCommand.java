@@ -18,6 +18,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -105,8 +107,12 @@ final class ShipCommand implements Callable<Integer> {
     @Option(
             names = "--metrics-listen",
             paramLabel = "HOST:PORT",
-            description = "Serve /metrics at this address, over plain HTTP.")
+            description = "Serve /metrics at this address. Beyond loopback it needs --https-cert and"
+                    + " --read-token-file, or --allow-insecure-http.")
     private @Nullable String metricsAddress;
+
+    @Mixin
+    private HttpAccessOptions metricsAccess = new HttpAccessOptions();
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
@@ -144,7 +150,8 @@ final class ShipCommand implements Callable<Integer> {
         }
         var shipper = new Shipper(new SiteClient(url, options.build()), settings);
         if (metricsAddress != null) {
-            ShipMetrics.startServer(metricsAddress, shipper, reporter);
+            ShipMetrics.startServer(
+                    metricsAccess.createSettings(metricsAddress, Optional.empty(), Map.of()), shipper, reporter);
         }
         shipWithReports(shipper, out);
         return shipper.getStatistics();

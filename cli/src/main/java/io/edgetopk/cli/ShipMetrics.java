@@ -2,11 +2,8 @@ package io.edgetopk.cli;
 
 import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.client.ship.Shipper;
-import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
-import io.edgetopk.transport.http.AccessTokens;
-import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.HttpSettings;
 import io.edgetopk.transport.http.Router;
@@ -16,12 +13,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
-/** Serves the metrics of {@code ship}. They are totals by ranking, without any text of the logs, so they need no token. */
+/** Serves the metrics of {@code ship}. */
 final class ShipMetrics {
     private ShipMetrics() {}
 
-    /** Listens on {@code address} until the process exits. */
-    static void startServer(String address, Shipper shipper, ShipReporter reporter) throws IOException {
+    /** Listens until the process exits. */
+    static void startServer(HttpSettings settings, Shipper shipper, ShipReporter reporter) throws IOException {
         var metrics = new Metrics();
         metrics.addCounter(
                 "edgetopk_ship_counted_lines",
@@ -50,8 +47,6 @@ final class ShipMetrics {
                 "edgetopk_ship_backlog_bytes",
                 "Bytes of the followed files that are not shipped yet.",
                 shipper::getBacklogSize);
-        var settings = new HttpSettings(
-                Addresses.parse(address), Optional.empty(), AccessTokens.NONE, true, HttpLimits.DEFAULT);
         HttpServer.start(
                 new EventLoops("metrics", 1),
                 settings,

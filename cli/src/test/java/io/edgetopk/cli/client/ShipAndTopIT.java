@@ -75,6 +75,32 @@ class ShipAndTopIT {
     }
 
     @Test
+    void shipperMetricsFollowTheHttpRulesOfANode() throws Exception {
+        String token = "0123456789abcdef";
+        Files.writeString(directory.resolve("log"), "/a\n");
+        Files.writeString(directory.resolve("read.token"), token);
+        int port = TestCluster.findFreePort();
+        try (ProgramRun ship = startShip("--format=keys", "--metrics-listen=0.0.0.0:" + port, "log")) {
+            assertThat(ship.waitForError()).contains("refusing to serve HTTP", "--allow-insecure-http");
+        }
+        try (ProgramRun unusedShip = startShip(
+                "--follow",
+                "--format=keys",
+                "--metrics-listen=127.0.0.1:" + port,
+                "--read-token-file=read.token",
+                "log")) {
+            cluster.assertCounts(Map.of("/a", 1));
+            var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"));
+            HttpClient client = HttpClient.newHttpClient();
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(401);
+            request.header("Authorization", "Bearer " + token);
+            assertThat(client.send(request.build(), BodyHandlers.discarding()).statusCode())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
     @Tag("system")
     void followsAJsonLogAndPrintsHostileKeysAsText() throws Exception {
         Files.writeString(directory.resolve("log"), """

@@ -5,18 +5,25 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Refuses what a page of another website can make a browser send to a server that has no tokens. */
 final class BrowserPolicy {
-    private final String listenHost;
+    private final List<String> ownNames;
 
-    /** Rebinding a name gives a page neither a token nor a certificate, and a proxy or a network can use any name. */
+    /** Rebinding a name gives a page neither a token nor a certificate. */
     private final boolean checksHost;
 
+    /** A browser's write has an Origin, which is checked. Senders on a network use any name, and drop a batch on 403. */
+    private final boolean checksHostOfWrites;
+
     BrowserPolicy(HttpSettings settings) {
-        listenHost = settings.address().getHostString();
-        checksHost = settings.tokens().isEmpty() && settings.https().isEmpty() && !settings.allowsInsecure();
+        ownNames = Stream.concat(Stream.of(settings.address().getHostString()), settings.hostNames().stream())
+                .toList();
+        checksHost = settings.tokens().isEmpty() && settings.https().isEmpty();
+        checksHostOfWrites = checksHost && !settings.allowsInsecure();
     }
 
     /** Throws 403. */
@@ -25,12 +32,14 @@ final class BrowserPolicy {
         if (!request.method().equals(HttpMethod.GET) && isFromOtherOrigin(request.headers(), host)) {
             throw new HttpException(403, "forbidden", "cross-site browser requests are not allowed");
         }
-        if (checksHost && scope != AccessScope.PUBLIC && isRebindable(host)) {
+        boolean isRead =
+                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        if ((isRead ? checksHost : checksHostOfWrites) && scope != AccessScope.PUBLIC && isRebindable(host)) {
             throw new HttpException(
                     403,
                     "forbidden",
-                    "Host=" + host + " could be another website's name; use the address of --listen or localhost,"
-                            + " or start the server with a token or --allow-insecure-http");
+                    "Host=" + host + " could be another website's name; use an IP address, the host that the server"
+                            + " listens on or a name in its certificate, or start the server with a token");
         }
     }
 
@@ -52,6 +61,6 @@ final class BrowserPolicy {
                 && !name.startsWith("[")
                 && !NetUtil.isValidIpV4Address(name)
                 && !name.endsWith(".localhost")
-                && !name.equalsIgnoreCase(listenHost);
+                && ownNames.stream().noneMatch(name::equalsIgnoreCase);
     }
 }

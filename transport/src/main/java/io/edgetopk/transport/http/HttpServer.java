@@ -82,7 +82,7 @@ public final class HttpServer {
                 && !Addresses.resolve(settings.address()).getAddress().isLoopbackAddress()) {
             throw new IOException(
                     "refusing to serve HTTP on non-loopback address " + Addresses.format(settings.address())
-                            + " without --https and a token; add both, or --allow-insecure-http on a trusted network");
+                            + " without HTTPS and a token; add --https-cert (or a node's --https) and a token file, or --allow-insecure-http on a trusted network");
         }
         var server = new HttpServer(loops, settings, router, metrics);
         server.registerMetrics(metrics);

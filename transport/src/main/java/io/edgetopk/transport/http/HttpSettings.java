@@ -2,19 +2,31 @@ package io.edgetopk.transport.http;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * Where and how an HTTP server listens.
  *
  * @param allowsInsecure permits a non-loopback address without both HTTPS and tokens
+ * @param hostNames the server's own DNS names, besides the host of {@code address}
  */
 public record HttpSettings(
         InetSocketAddress address,
         Optional<HttpsFiles> https,
         AccessTokens tokens,
         boolean allowsInsecure,
-        HttpLimits limits) {
+        HttpLimits limits,
+        List<String> hostNames) {
+
+    public HttpSettings(
+            InetSocketAddress address,
+            Optional<HttpsFiles> https,
+            AccessTokens tokens,
+            boolean allowsInsecure,
+            HttpLimits limits) {
+        this(address, https, tokens, allowsInsecure, limits, List.of());
+    }
 
     /** A PEM certificate chain and its private key. */
     public record HttpsFiles(Path certificateFile, Path keyFile) {}
@@ -25,6 +37,10 @@ public record HttpSettings(
     }
 
     public HttpSettings withLimits(HttpLimits newLimits) {
-        return new HttpSettings(address, https, tokens, allowsInsecure, newLimits);
+        return new HttpSettings(address, https, tokens, allowsInsecure, newLimits, hostNames);
+    }
+
+    public HttpSettings withHostNames(List<String> names) {
+        return new HttpSettings(address, https, tokens, allowsInsecure, limits, names);
     }
 }

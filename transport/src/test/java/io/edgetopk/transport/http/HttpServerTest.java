@@ -385,17 +385,30 @@ class HttpServerTest {
     }
 
     @Test
-    void serverWithTokensOrBehindAProxyAcceptsAnyHostName() throws Exception {
+    void serverWithTokensAcceptsAnyHostName() throws Exception {
         String token = "0123456789abcdef";
         String request =
                 "GET /items/a HTTP/1.0\r\nHost: top.example.org\r\nAuthorization: Bearer " + token + "\r\n\r\n";
         var tokens = new AccessTokens(Map.of(AccessScope.READ, List.of(token)));
         startServer(new HttpSettings(PLAIN.address(), Optional.empty(), tokens, false, PLAIN.limits()));
         assertThat(exchangeRaw(request)).contains(" 200 ");
+    }
 
-        var insecure = new HttpSettings(PLAIN.address(), Optional.empty(), AccessTokens.NONE, true, PLAIN.limits());
-        address = HttpServer.start(loops, insecure, router, new Metrics()).getAddress();
-        assertThat(exchangeRaw(request)).contains(" 200 ");
+    @ParameterizedTest
+    @CsvSource({
+        "403, GET /items/a, rebound.example.org:7000",
+        "403, HEAD /items/a, rebound.example.org",
+        "403, GET /items/a, top.example.org.example.com",
+        "200, GET /items/a, TOP.example.org:7000",
+        "200, GET /items/a, 10.0.0.1:7000",
+        "200, GET /healthz, rebound.example.org",
+        "200, POST /echo, other.example.org"
+    })
+    void insecureServerAnswersReadsUnderItsOwnNamesOnly(int status, String request, String host) throws Exception {
+        startServer(new HttpSettings(PLAIN.address(), Optional.empty(), AccessTokens.NONE, true, PLAIN.limits())
+                .withHostNames(List.of("top.example.org")));
+        assertThat(exchangeRaw(request + " HTTP/1.0\r\nHost: " + host + "\r\n\r\n"))
+                .contains(" " + status + " ");
     }
 
     @Test
