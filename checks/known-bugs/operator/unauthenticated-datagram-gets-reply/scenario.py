@@ -1,4 +1,4 @@
-"""Sends a datagram without a valid connection id or tag to the coordinator's port for sites."""
+"""Sends a datagram without a valid connection id or tag to the coordinator's port for sites, from the host of a site."""
 
 import socket
 

@@ -10,7 +10,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +26,27 @@ final class DatagramServer implements DatagramPath.Factory {
 
     private static final Logger LOG = LoggerFactory.getLogger(DatagramServer.class);
 
+    /** A site ends a link of an earlier process by itself after 12.5 s without a heartbeat. */
+    static final Duration RESTART_REPLY_PERIOD = Duration.ofSeconds(20);
+
     private final LinkCounters counters;
+    private final Duration restartReplyPeriod;
     private final SecureRandom random = new SecureRandom();
     private final Map<Integer, DatagramPath> paths = new ConcurrentHashMap<>();
     private final Map<Announcer, DatagramPath> pathsByAnnouncer = new ConcurrentHashMap<>();
+    private final Set<InetAddress> authenticatedHosts = ConcurrentHashMap.newKeySet();
+    private volatile long listenStartNanos;
     private volatile @Nullable DatagramSocket socket;
 
-    DatagramServer(LinkCounters counters) {
+    /** For {@code restartReplyPeriod} after {@link #listen}, any host gets the reply to an unknown connection id. */
+    DatagramServer(LinkCounters counters, Duration restartReplyPeriod) {
         this.counters = counters;
+        this.restartReplyPeriod = restartReplyPeriod;
     }
 
     /** Binds the UDP port with the number of {@code listener}'s TCP port, and closes it with that one. */
     void listen(EventLoops loops, Listener listener) {
+        listenStartNanos = System.nanoTime();
         socket = new DatagramSocket(loops, loops.getNextLoop(), listener.getAddress(), this::dispatchDatagram);
         ChannelFuture bound = socket.getBound().awaitUninterruptibly();
         if (bound.isSuccess()) {
@@ -66,6 +77,7 @@ final class DatagramServer implements DatagramPath.Factory {
                 link.getRemoteAddress().getAddress(),
                 AddressAnnouncer.computeChecksum(link.getPeer().id()));
         pathsByAnnouncer.put(announcer, path);
+        authenticatedHosts.add(announcer.host());
         var unused = link.getChannel().closeFuture().addListener(closed -> pathsByAnnouncer.remove(announcer, path));
         LinkHandler.leaveKeepalivesToPeer(link.getChannel());
         return path;
@@ -85,9 +97,14 @@ final class DatagramServer implements DatagramPath.Factory {
         counters.countReceivedDatagram(datagram.length, announced != null);
         if (announced != null) {
             announced.setAnnouncedAddress(source);
-        } else if (connectionId >= 0) {
-            sendDatagram(new byte[DatagramPath.TEST_REQUEST_BYTES], source); // The link may be from before a restart.
+        } else if (connectionId >= 0 && mayHaveEndedLink(source.getAddress())) {
+            sendDatagram(new byte[DatagramPath.TEST_REQUEST_BYTES], source);
         }
+    }
+
+    /** This process has no key of a link that has ended, so it cannot authenticate that link's datagrams. */
+    private boolean mayHaveEndedLink(InetAddress host) {
+        return authenticatedHosts.contains(host) || System.nanoTime() - listenStartNanos < restartReplyPeriod.toNanos();
     }
 
     private void sendDatagram(byte[] datagram, InetSocketAddress destination) {

@@ -1,5 +1,7 @@
 package io.edgetopk.transport.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.ThreadPools;
@@ -10,10 +12,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -29,6 +36,10 @@ public final class LinkServer {
     public static final int MAX_CONNECTIONS = 20_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+
+    /** As many as the accept backlog, so that every site of a large cluster can connect at once. */
+    private static final int MAX_HANDSHAKES = 4096;
+
     private static final int FIRST_BYTES_TIMEOUT_SECONDS = 10;
 
     private final EventLoops loops;
@@ -39,6 +50,8 @@ public final class LinkServer {
     private final DatagramServer datagrams;
     private final boolean isCoordinator;
     private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
+    private final HandshakeLimiter handshakeLimiter = new HandshakeLimiter(MAX_HANDSHAKES);
+    private final Map<EventExecutor, HandshakeScheduler> schedulers = new HashMap<>();
 
     /**
      * Verifies the clients' certificates, which is most of a handshake's CPU time. On the I/O threads, thousands of
@@ -66,7 +79,8 @@ public final class LinkServer {
         this.counters = counters;
         this.listener = listener;
         this.relayTarget = relayTarget;
-        datagrams = new DatagramServer(counters);
+        loops.listLoops().forEach(loop -> schedulers.put(loop, new HandshakeScheduler(loop)));
+        datagrams = new DatagramServer(counters, DatagramServer.RESTART_REPLY_PERIOD);
         isCoordinator = credentials.getIdentity().role() == NodeRole.COORDINATOR;
     }
 
@@ -86,15 +100,30 @@ public final class LinkServer {
             return;
         }
         channel.closeFuture().addListener(closed -> connectionPermits.release());
+        if (!(channel.remoteAddress() instanceof InetSocketAddress client)
+                || !handshakeLimiter.tryAddChannel(client.getAddress(), channel)) {
+            LOG.debug("Refused a link from {}: {} handshakes are in progress", channel.remoteAddress(), MAX_HANDSHAKES);
+            channel.close();
+            return;
+        }
+        InetAddress host = client.getAddress();
+        channel.closeFuture().addListener(closed -> handshakeLimiter.removeChannel(host, channel));
         LinkHandler.configureSocket(channel);
-        channel.pipeline().addLast(new PreambleDetector(channel));
+        var input = new HandshakeInputQueue(requireNonNull(schedulers.get(channel.eventLoop())), host);
+        channel.pipeline().addLast(input, new PreambleDetector(channel, () -> {
+            handshakeLimiter.removeChannel(host, channel);
+            input.finishHandshake(channel);
+        }));
     }
 
     /** Reads the first bytes of a connection, then replaces itself with a link or a relay. */
     private final class PreambleDetector extends ByteToMessageDecoder {
         private final Future<?> timeout;
+        private final Runnable handshakeEndHandler;
 
-        PreambleDetector(Channel channel) {
+        /** {@code handshakeEndHandler} runs when the client is authenticated, or is left to the relay's target. */
+        PreambleDetector(Channel channel, Runnable handshakeEndHandler) {
+            this.handshakeEndHandler = handshakeEndHandler;
             timeout =
                     channel.eventLoop().schedule(() -> channel.close(), FIRST_BYTES_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         }
@@ -108,6 +137,7 @@ public final class LinkServer {
             Channel channel = context.channel();
             if (input.getInt(input.readerIndex()) == Relay.PREAMBLE) {
                 input.skipBytes(Integer.BYTES);
+                handshakeEndHandler.run();
                 relayTarget
                         .get()
                         .ifPresentOrElse(
@@ -115,20 +145,17 @@ public final class LinkServer {
                 input.skipBytes(input.readableBytes());
             } else {
                 SocketAddress client = channel.remoteAddress();
-                LinkHandler.install(
-                                channel,
-                                tlsContext.newHandler(channel.alloc(), verifier),
-                                counters,
-                                listener,
-                                datagrams)
-                        .whenComplete((link, failure) -> {
-                            if (failure != null) {
-                                LOG.warn(
-                                        "TLS handshake with {} failed: {}",
-                                        client,
-                                        LinkHandler.describeFailure(failure));
-                            }
-                        });
+                SslHandler tls = tlsContext.newHandler(channel.alloc(), verifier);
+                tls.handshakeFuture().addListener(handshake -> {
+                    if (handshake.isSuccess()) {
+                        handshakeEndHandler.run();
+                    }
+                });
+                LinkHandler.install(channel, tls, counters, listener, datagrams).whenComplete((link, failure) -> {
+                    if (failure != null) {
+                        LOG.warn("TLS handshake with {} failed: {}", client, LinkHandler.describeFailure(failure));
+                    }
+                });
             }
             context.pipeline().remove(this);
         }

@@ -22,6 +22,7 @@ import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.DatagramPacket;
@@ -373,6 +374,35 @@ class LinkTest {
             assertThat(reply.getLength()).isOne();
             socket.setSoTimeout(200);
             assertThatThrownBy(() -> socket.receive(reply)).isInstanceOf(SocketTimeoutException.class);
+        }
+    }
+
+    @Test
+    void onlyAHostThatHasHadALinkGetsThatReplyAfterTheRestartPeriod() throws Exception {
+        var datagrams = new DatagramServer(serverCounters, Duration.ZERO);
+        SslContext tls = issueCredentials("ca", NodeRole.COORDINATOR, "c1").createServerContext(NodeRole.SITE);
+        Listener server = loops.listen(ANY_PORT, channel -> {
+            var unused = LinkHandler.install(
+                    channel, tls.newHandler(channel.alloc()), serverCounters, serverEvents, datagrams);
+        });
+        datagrams.listen(loops, server);
+        try (var socket = new java.net.DatagramSocket()) {
+            socket.connect(server.getAddress());
+            var reply = new DatagramPacket(new byte[100], 100);
+            socket.send(new DatagramPacket(new byte[30], 30));
+            socket.setSoTimeout(1000);
+            assertThatThrownBy(() -> socket.receive(reply)).isInstanceOf(SocketTimeoutException.class);
+
+            createSiteClient().connect(server.getAddress(), clientEvents).get();
+            serverEvents.links.take();
+            for (byte connectionId = 0; connectionId < 2; connectionId++) { // The link has one of them at most.
+                byte[] datagram = new byte[30];
+                datagram[0] = connectionId;
+                socket.send(new DatagramPacket(datagram, datagram.length));
+            }
+            socket.setSoTimeout(30_000);
+            socket.receive(reply);
+            assertThat(reply.getLength()).isOne();
         }
     }
 
