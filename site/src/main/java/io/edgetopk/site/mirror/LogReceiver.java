@@ -24,12 +24,16 @@ import org.slf4j.LoggerFactory;
 final class LogReceiver implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogReceiver.class);
 
+    /** A site logs a due spill before its next batch only if the group has waited for two of its maintenances. */
+    private static final int MIN_DEFERRED_SECONDS = 3;
+
     private final ReplicaDirectory replica;
     private final StagingArea staging;
     private final Connection connection;
     private @Nullable FrameAssembler partialFrames;
     private boolean isCopying;
     private boolean isAckDeferred;
+    private int deferredMaintenanceCount;
     private long acknowledgedPosition;
 
     LogReceiver(ReplicaDirectory replica, Connection connection) {
@@ -47,11 +51,17 @@ final class LogReceiver implements Closeable {
         return isAckDeferred;
     }
 
-    /** Call it after the replica's maintenance. */
-    void sendDeferredAckIfSpace() {
-        if (isAckDeferred
-                && replica.getStore().filter(ReplicaStore::isShortOfSpace).isEmpty()) {
-            sendDeferredAck();
+    /**
+     * Call it after the replica's maintenance. Only a spill drops expired keys from the log, and the site can log one
+     * only after the deferred acknowledgement.
+     */
+    void sendDeferredAckIfDue() throws IOException {
+        if (isAckDeferred) {
+            ReplicaStore store = replica.getStore().orElseThrow();
+            if (!store.isShortOfSpace()
+                    || (++deferredMaintenanceCount > MIN_DEFERRED_SECONDS && store.pollExpiredKeys())) {
+                sendDeferredAck();
+            }
         }
     }
 
@@ -144,6 +154,7 @@ final class LogReceiver implements Closeable {
                     "The disk is nearly full, so no batch after watermark={} is confirmed until it has space",
                     watermark);
             isAckDeferred = true;
+            deferredMaintenanceCount = 0;
             return;
         }
         sendAck();

@@ -81,7 +81,7 @@ public final class MirrorProtocol implements Closeable {
     public void maintain() throws IOException {
         replica.maintain();
         if (session != null) {
-            session.receiver.sendDeferredAckIfSpace();
+            session.receiver.sendDeferredAckIfDue();
         }
     }
 

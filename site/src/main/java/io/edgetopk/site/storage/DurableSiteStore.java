@@ -406,9 +406,12 @@ final class DurableSiteStore implements SiteStore {
         if (writeFailed && areRefusedKeysBlocking()) {
             spillPolicy.requestSpill();
         }
-        // A mirror that is short of space confirms one group after a deletion, so the spill must precede the next.
-        int[] retainedIds =
-                spillPolicy.pollSpill(/* waitsForPlan= */ isDeletionDelayed()).orElse(null);
+        // A mirror that is short of space confirms one group after a deletion or an expiry, so the spill must precede
+        // the next.
+        boolean isExpiryDelayed = isGroupDelayed() && spillPolicy.requestDeadKeyCount();
+        int[] retainedIds = spillPolicy
+                .pollSpill(/* waitsForPlan= */ isExpiryDelayed || isDeletionDelayed())
+                .orElse(null);
         if (retainedIds == null) {
             if (loggedKeyCount == counts.getDictionary().getKeyCount() && !spillPolicy.isPlanning()) {
                 snapshotter.startSnapshotIfDue();
@@ -428,9 +431,13 @@ final class DurableSiteStore implements SiteStore {
                 && logged.getDirectory().hasSpaceFor(settings.getReserveBytes());
     }
 
-    /** Returns true if a ranking is deleted, and the group has waited for a mirror from one maintenance to the next. */
+    /** Returns true if the group has waited for a mirror from one maintenance to the next. */
+    private boolean isGroupDelayed() {
+        return unappliedMaintenanceCount > 1;
+    }
+
     private boolean isDeletionDelayed() {
-        return unappliedMaintenanceCount > 1 && counts.hasDeletedRankings();
+        return isGroupDelayed() && counts.hasDeletedRankings();
     }
 
     /**

@@ -54,6 +54,7 @@ final class LoggedState implements ReplicaStore {
     private final WriteAheadLog log;
     private final LogRecords records;
     private final Snapshotter snapshotter;
+    private final SpillPolicy replicaSpillPolicy;
     private final long minSpillGrowthBytes;
     private long maxWriteBytes;
 
@@ -65,6 +66,7 @@ final class LoggedState implements ReplicaStore {
         log = new WriteAheadLog(
                 directory, state.getLogId(), position, settings.minSnapshotLogBytes(), reserve::overwriteFile);
         records = new LogRecords(directory, state);
+        replicaSpillPolicy = new SpillPolicy(settings, state.getCounts());
         minSpillGrowthBytes = settings.tableBytes() / 8;
         snapshotter = new Snapshotter(directory, settings, state, log);
     }
@@ -224,6 +226,11 @@ final class LoggedState implements ReplicaStore {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the free space of the data directory", e);
         }
+    }
+
+    @Override
+    public boolean pollExpiredKeys() throws IOException {
+        return !snapshotter.isBusy() && replicaSpillPolicy.pollDeadKeys();
     }
 
     @Override

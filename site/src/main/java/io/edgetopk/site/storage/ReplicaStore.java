@@ -56,6 +56,9 @@ public sealed interface ReplicaStore extends MirroredLog, Closeable permits Logg
     /** Returns true if further batches could take the space that a deletion or an expiry behind them needs. */
     boolean isShortOfSpace();
 
+    /** Returns true if enough keys have expired since the previous such result for the site to drop them by a spill. */
+    boolean pollExpiredKeys() throws IOException;
+
     /** Returns how many rankings the log has ever deleted. */
     int getDeletionCount();
 

@@ -49,6 +49,17 @@ final class SpillPolicy {
         hasDeletedRanking |= planTask == null;
     }
 
+    /** Makes the next poll count the dead keys, if any entry has expired since the previous plan. Returns true if it will. */
+    boolean requestDeadKeyCount() {
+        if (droppedEntryCount + counts.takeDroppedEntryCount() == 0) {
+            return false;
+        }
+        hasDeletedRanking |= planTask != null && counts.hasDeletionSinceSpill();
+        planTask = null; // It may be from before the expiry.
+        droppedEntryCount = counts.getDictionary().getKeyCount();
+        return true;
+    }
+
     /** Makes the plan of a spill that could not be logged be made again. */
     void handleSpillFailed() {
         hasDeletedRanking = counts.hasDeletionSinceSpill();
@@ -89,6 +100,19 @@ final class SpillPolicy {
         return counts.getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
     }
 
+    /**
+     * For a replica, which does not know when its site's tables are full: returns true if the site would spill to drop dead
+     * keys. The next true result needs as many expired entries again. Call it only while no spill is running.
+     */
+    boolean pollDeadKeys() throws IOException {
+        droppedEntryCount += counts.takeDroppedEntryCount();
+        if (droppedEntryCount < getDeadKeyLimit()) {
+            return false;
+        }
+        droppedEntryCount = 0;
+        return counts.startSpillPlan().getResult().deadKeyCount() >= getDeadKeyLimit();
+    }
+
     /** Returns how far a site lets the next table grow during the current spill, if full tables have caused that. */
     static long estimateMaxGrowthBytes(Counts counts) {
         return (long) (LAST_SPILL_ALLOWANCE * counts.getUsedBytesAtSpill() * (1 / getSpillFraction(counts) - 1));
@@ -96,14 +120,17 @@ final class SpillPolicy {
 
     private void startPlanIfDue() {
         droppedEntryCount += counts.takeDroppedEntryCount();
-        double deadKeyLimit =
-                Math.max(1, DEAD_KEY_FRACTION * counts.getDictionary().getKeyCount());
+        double deadKeyLimit = getDeadKeyLimit();
         if (isFull() || hasDeletedRanking || droppedEntryCount >= deadKeyLimit) {
             minDeadKeyCount = hasDeletedRanking ? 1 : deadKeyLimit;
             hasDeletedRanking = false;
             droppedEntryCount = 0;
             planTask = counts.startSpillPlan();
         }
+    }
+
+    private double getDeadKeyLimit() {
+        return Math.max(1, DEAD_KEY_FRACTION * counts.getDictionary().getKeyCount());
     }
 
     /** The rest of the memory takes the new tables until the frozen ones are on disk, which takes longer for several. */

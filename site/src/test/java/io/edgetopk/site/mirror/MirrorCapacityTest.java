@@ -6,11 +6,16 @@ import static io.edgetopk.site.storage.StoreFixture.createSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.StoreSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,15 +35,35 @@ final class MirrorCapacityTest {
         commitUntilUnconfirmed(system);
         mirror.limitDisk(0);
 
-        var emptyCatalog = new RankingCatalog(1, List.of(), false);
-        system.runOnSite(
-                system.site,
-                unused -> system.getStore().saveRegistrationAndSync(new Registration(1, 1, false, 1, emptyCatalog)));
+        saveCatalog(system, List.of());
         runSeconds(system, 10);
 
         assertThat(mirror.disk.getUsedBytes())
                 .as("files=%s", mirror.disk.listFiles())
                 .isLessThan(1500 << 10);
+        assertThat(commitKeys(system, List.of("a"))).singleElement().isInstanceOf(AppendResult.Saved.class);
+    }
+
+    /** The window loses a tenth of its panes each second, and the sender repeats its batch throughout. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 30_000, 4000})
+    void expiryFreesAFullMirror(int maxKeysInMemory) {
+        MirroredSite system = startSystem(createSettings(maxKeysInMemory, 16 << 20, 1 << 20));
+        var window = new RankingDefinition(RecordProjection.KEY, new Window.Sliding(300_000, 1000), 1, false);
+        saveCatalog(system, List.of(new RankingCatalog.Entry(1, "window", window)));
+        Machine<MirrorProtocol> mirror = system.mirrors.get(0);
+        mirror.limitDisk(6 << 20);
+        List<AppendResult> results = commitUntilUnconfirmed(system);
+        long endMs = system.nowMs;
+
+        for (int second = 1; second <= 30; second++) {
+            Map<Integer, Long> starts = Map.of(1, endMs * Math.min(second, 10) / 10);
+            system.runOnSite(system.site, unused -> system.getStore().advanceWindows(starts));
+            commitKeys(system, createRandomKeys(-1, BATCH_KEY_COUNT, 200));
+        }
+
+        assertThat(results).singleElement().isInstanceOf(AppendResult.Saved.class);
+        assertThat(mirror.disk.getUsedBytes()).isLessThan(5 << 20);
         assertThat(commitKeys(system, List.of("a"))).singleElement().isInstanceOf(AppendResult.Saved.class);
     }
 
@@ -105,6 +130,11 @@ final class MirrorCapacityTest {
         return system;
     }
 
+    private static void saveCatalog(MirroredSite system, List<RankingCatalog.Entry> entries) {
+        var registration = new Registration(1, 1, false, 1, new RankingCatalog(1, entries, false));
+        system.runOnSite(system.site, unused -> system.getStore().saveRegistrationAndSync(registration));
+    }
+
     /** Returns the list that will receive the result of the last batch. */
     private static List<AppendResult> commitUntilUnconfirmed(MirroredSite system) {
         for (int seed = 0; ; seed++) {
@@ -119,7 +149,9 @@ final class MirrorCapacityTest {
     }
 
     private static List<AppendResult> commitKeys(MirroredSite system, List<String> keys) {
-        List<AppendResult> results = system.commitBatch(createBatch(keys));
+        EventBatch batch = createBatch(keys);
+        batch.setTimeMs(system.nowMs);
+        List<AppendResult> results = system.commitBatch(batch);
         runSeconds(system, 1);
         return results;
     }
