@@ -10,7 +10,9 @@
 - **Still open:** while a group waits for a mirror, keys in the log and the snapshot stay
   (`checks/known-bugs/storage/unconfirmed-batch-blocks-deletion`). The group can neither be dropped, because the mirror may have it, nor be counted,
   because it may not; and it can hold such keys itself. A fix must apply it for the snapshot while cuts exclude it, which needs totals by watermark.
-  That was not attempted. On a full disk, keys in the log need space for a snapshot of the other rankings: the log is their only copy, and its bytes
+  That was not attempted. Three shortcuts fail on paper. Applying it and pausing the site's protocol blocks the leader's confirmation, which a restarted mirror
+  needs. A snapshot without the group differs from the mirror's state at the same position. A snapshot that carries the group must rewrite its key ids, in a new
+  file format. On a full disk, keys in the log need space for a snapshot of the other rankings: the log is their only copy, and its bytes
   must equal the mirrors'. A second kill after the starting site's snapshot, or a rebuild from a mirror before the spill, also leaves the keys until
   the next spill.
 - **Tests:** `KeyErasureTest`, `JournalFilesTest.failedReplacementLeavesNoKeysBehind`.

@@ -9,6 +9,6 @@
 - **Other attempts:** the first version hung on a snapshot whose estimate was 0 bytes, for which the reserve released nothing. The space that a
   snapshot waits for has a margin of 32 KiB, at sites too.
 - **Cost:** a site with one mirror refuses batches a little before that mirror is full.
-- **Still open:** a mirror can still use up its reserve: beside a second mirror that goes on confirming, or on a batch larger than its free space and
+- **Still open:** a mirror can still use up its reserve: [beside a second mirror](mirror-beside-another-stays-full.md) that goes on confirming, or on a batch larger than its free space and
   reserve. It then needs space, or an empty directory.
 - **Tests:** `MirrorCapacityTest.deletionFreesAFullMirror` and `batchIsConfirmedWhenSpaceReturns`.

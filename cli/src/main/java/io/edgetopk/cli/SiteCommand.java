@@ -77,7 +77,8 @@ final class SiteCommand implements Callable<Integer> {
         var settings = new SiteServerSettings(
                 new SiteSettings(node.getId(), linkBytesPerSecond, new TreeMap<>(labels)),
                 node.getDataDirectory(),
-                StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes)),
+                StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes))
+                        .withProcessHeap(Runtime.getRuntime()::totalMemory),
                 node.getTlsDirectory(),
                 coordinators.stream().map(Addresses::parse).toList(),
                 mirrors.stream().map(Addresses::parse).toList(),

@@ -383,6 +383,9 @@ final class DurableSiteStore implements SiteStore {
                 }
                 logged.retryTasks();
                 reserve.restore();
+                if (settings.getAvailablePageBytes() < settings.tableBytes()) {
+                    counts.getMemory().releaseSlabsAbove(settings.getAvailablePageBytes());
+                }
             }
             if (phase == Phase.APPENDING && group.isEmpty()) {
                 if (writeFailed && withRetries && !reserve.isInUse()) {

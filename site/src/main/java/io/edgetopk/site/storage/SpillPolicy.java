@@ -87,7 +87,7 @@ final class SpillPolicy {
     }
 
     boolean isAtMemoryLimit() {
-        return counts.getUsedBytes() >= settings.tableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
+        return counts.getUsedBytes() >= getTableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
     }
 
     /** Pacing the new table by the spill's progress turns one long wait at the memory limit into many short ones. */
@@ -97,7 +97,7 @@ final class SpillPolicy {
         }
         double allowance = FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.orElse(0);
         long startBytes = progress.isPresent() ? counts.getUsedBytesAtSpill() : getSpillBytes();
-        return counts.getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
+        return counts.getUsedBytes() - startBytes > allowance * (getTableBytes() - startBytes);
     }
 
     /**
@@ -138,8 +138,13 @@ final class SpillPolicy {
         return counts.getRankings().size() > 1 ? 2.0 / 3 : 0.75;
     }
 
+    /** Returns the limit of {@link Counts#getUsedBytes}, which is lower while queries or requests have grown the heap. */
+    private long getTableBytes() {
+        return Math.min(settings.tableBytes(), settings.getAvailablePageBytes() + counts.getChargedHeapBytes());
+    }
+
     private long getSpillBytes() {
-        return (long) (settings.tableBytes() * getSpillFraction(counts));
+        return (long) (getTableBytes() * getSpillFraction(counts));
     }
 
     private boolean isFull() {

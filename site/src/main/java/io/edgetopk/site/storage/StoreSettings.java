@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage;
 
+import java.util.function.LongSupplier;
+
 /**
  * The limits of a {@link SiteStore}. They can change between starts.
  *
@@ -7,8 +9,14 @@ package io.edgetopk.site.storage;
  * @param maxKeysInMemory the key count at which cold keys move to disk even if {@code tableBytes} is not reached
  * @param minSnapshotLogBytes the least log growth between two snapshots
  * @param senderBytes the heap for producer sequences and source offsets
+ * @param processHeapBytes the current size of the JVM's heap, or 0 if the store does not have the process to itself
  */
-public record StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
+public record StoreSettings(
+        long tableBytes,
+        int maxKeysInMemory,
+        long minSnapshotLogBytes,
+        long senderBytes,
+        LongSupplier processHeapBytes) {
     public static final long DEFAULT_MEMORY_LIMIT_BYTES = 1L << 30;
     public static final long MIN_MEMORY_LIMIT_BYTES = 16L << 20;
     public static final long MAX_MEMORY_LIMIT_BYTES = 8L << 30;
@@ -18,6 +26,9 @@ public record StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapsh
     /** The part of the memory limit that is left for the JVM, its heap and the network buffers. */
     private static final long PROCESS_RESERVE_BYTES = 224L << 20;
 
+    /** The heap's part of that reserve. */
+    private static final long HEAP_RESERVE_BYTES = 64L << 20;
+
     public StoreSettings {
         checkRange("tableBytes", tableBytes, MIN_TABLE_BYTES, MAX_MEMORY_LIMIT_BYTES);
         checkRange("maxKeysInMemory", maxKeysInMemory, 1, MAX_KEYS_IN_MEMORY);
@@ -25,11 +36,25 @@ public record StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapsh
         checkRange("senderBytes", senderBytes, 1, Integer.MAX_VALUE);
     }
 
+    public StoreSettings(long tableBytes, int maxKeysInMemory, long minSnapshotLogBytes, long senderBytes) {
+        this(tableBytes, maxKeysInMemory, minSnapshotLogBytes, senderBytes, () -> 0);
+    }
+
     /** Returns the production settings for a process that may hold {@code memoryLimitBytes} resident. */
     public static StoreSettings forMemoryLimit(long memoryLimitBytes) {
         checkRange("memoryLimitBytes", memoryLimitBytes, MIN_MEMORY_LIMIT_BYTES, MAX_MEMORY_LIMIT_BYTES);
         long tableBytes = Math.max(memoryLimitBytes - PROCESS_RESERVE_BYTES, memoryLimitBytes / 4);
         return new StoreSettings(tableBytes, MAX_KEYS_IN_MEMORY, 16L << 20, 8L << 20);
+    }
+
+    public StoreSettings withProcessHeap(LongSupplier heapBytes) {
+        return new StoreSettings(tableBytes, maxKeysInMemory, minSnapshotLogBytes, senderBytes, heapBytes);
+    }
+
+    /** Returns the direct memory that the heap leaves for the tables now: at least a quarter of the memory limit. */
+    long getAvailablePageBytes() {
+        long availableBytes = tableBytes + HEAP_RESERVE_BYTES - processHeapBytes.getAsLong();
+        return Math.min(tableBytes, Math.max(availableBytes, (tableBytes + PROCESS_RESERVE_BYTES) / 4));
     }
 
     /** Returns the size of the {@link DiskReserve}: 1 MiB in production, and less beside smaller log segments. */

@@ -124,7 +124,16 @@ public final class Counts implements Closeable {
     /** Returns the memory that the keys and counts take, without the least that each ranking needs. */
     public long getUsedBytes() {
         long minBytes = (long) CountArray.MIN_BYTES * Math.max(0, rankingsByNumber.size() - 1);
-        return Math.max(0, context.memory().getUsedBytes() - minBytes) + HEAP_OVERHEAD_FACTOR * getHeapBytes();
+        return Math.max(0, context.memory().getUsedBytes() - minBytes) + getChargedHeapBytes();
+    }
+
+    /** Returns the part of {@link #getUsedBytes} that is on the heap. */
+    public long getChargedHeapBytes() {
+        return HEAP_OVERHEAD_FACTOR * getHeapBytes();
+    }
+
+    public PageMemory getMemory() {
+        return context.memory();
     }
 
     /** Returns true while a part of {@link #getUsedBytes} belongs to tables that are on disk already. */

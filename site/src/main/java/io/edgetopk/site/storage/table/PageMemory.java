@@ -1,14 +1,14 @@
 package io.edgetopk.site.storage.table;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 
 /**
  * Direct memory, handed out in zeroed pages of one size and addressed by a {@code long}.
  *
  * <p>Keys, index and counts all grow by single pages, so growth never copies a table, the garbage collector never sees
- * them, and the page count is their exact size. Freed pages are reused, never returned to the system.
+ * them, and the page count is their exact size. The lowest free page is reused first, so the last slabs empty when less is used.
  *
  * <p>Any thread may allocate and free pages. The owner of a page synchronizes access to its content.
  */
@@ -31,7 +31,11 @@ public final class PageMemory {
     private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
     private final ByteBuffer[] slabs = new ByteBuffer[1 << (ADDRESS_BITS - SLAB_SHIFT)];
-    private final LongArrayList freePages = new LongArrayList();
+
+    /** By address, in pages. */
+    private final BitSet freePages = new BitSet();
+
+    private long slabBytes;
     private int slabCount;
     private volatile long usedBytes;
     /** Keeps the compiler from removing the loads of {@link #prefetch}. */
@@ -42,7 +46,8 @@ public final class PageMemory {
         if (freePages.isEmpty()) {
             addSlab();
         }
-        long address = freePages.popLong();
+        long address = (long) freePages.nextSetBit(0) << PAGE_SHIFT;
+        freePages.clear(getPageIndex(address));
         clearPage(address);
         usedBytes += PAGE_BYTES;
         return address;
@@ -53,12 +58,31 @@ public final class PageMemory {
     }
 
     synchronized void freePage(long address) {
-        freePages.push(address);
+        freePages.set(getPageIndex(address));
         usedBytes -= PAGE_BYTES;
     }
 
     public long getUsedBytes() {
         return usedBytes;
+    }
+
+    /** Returns the memory of all slabs, with their free pages. */
+    public synchronized long getSlabBytes() {
+        return slabBytes;
+    }
+
+    /** Drops the last slabs while they are unused and above {@code maxBytes}. The garbage collector then frees them. */
+    public synchronized void releaseSlabsAbove(long maxBytes) {
+        while (slabCount > 1 && slabBytes - slabs[slabCount - 1].capacity() >= maxBytes) {
+            int firstPage = getPageIndex((slabCount - 1L) << SLAB_SHIFT);
+            int endPage = firstPage + slabs[slabCount - 1].capacity() / PAGE_BYTES;
+            if (freePages.nextClearBit(firstPage) < endPage) {
+                return;
+            }
+            freePages.clear(firstPage, endPage);
+            slabBytes -= slabs[--slabCount].capacity();
+            slabs[slabCount] = null;
+        }
     }
 
     /** Returns the buffer that holds {@code address} at {@link #getOffset}. */
@@ -113,13 +137,17 @@ public final class PageMemory {
         getSlab(address).putLong(getOffset(address), value);
     }
 
+    private static int getPageIndex(long address) {
+        return (int) (address >>> PAGE_SHIFT);
+    }
+
     /** Slabs double in size up to a limit, so that a site with few keys stays small. */
     private void addSlab() {
-        int slabBytes = (1 << Math.min(FIRST_SLAB_SHIFT + slabCount, SLAB_SHIFT)) - MALLOC_HEADER_BYTES;
-        slabs[slabCount] = ByteBuffer.allocateDirect(slabBytes).order(ByteOrder.LITTLE_ENDIAN);
-        for (int page = slabBytes / PAGE_BYTES - 1; page >= 0; page--) {
-            freePages.push(((long) slabCount << SLAB_SHIFT) + (long) page * PAGE_BYTES);
-        }
+        int capacity = (1 << Math.min(FIRST_SLAB_SHIFT + slabCount, SLAB_SHIFT)) - MALLOC_HEADER_BYTES;
+        slabs[slabCount] = ByteBuffer.allocateDirect(capacity).order(ByteOrder.LITTLE_ENDIAN);
+        int firstPage = getPageIndex((long) slabCount << SLAB_SHIFT);
+        freePages.set(firstPage, firstPage + capacity / PAGE_BYTES);
+        slabBytes += capacity;
         slabCount++;
     }
 }
