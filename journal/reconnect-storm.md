@@ -15,7 +15,7 @@ three runs of each row alternated.
 | **On a pool of half the cores** | 118; 58, 60, 48 | 7.0; 8.2, 6.6, 7.0 |
 | The same on two cores, one run | 156 | 17.6 |
 
-No connection attempt failed, so the accept backlog of 4,096 stays. A limit on concurrent handshakes was not built: idle
+No connection attempt failed, so the accept backlog of 4,096 stays. A limit on concurrent handshakes [came later](bugs/handshakes-have-no-limit.md): idle
 clients could hold its slots, and it is not needed against collapse. On two cores the queue outlasted the handshake timeout
 of 10 s, the expired checks were skipped, and the retries added 45% to the bytes sent.
 
