@@ -383,6 +383,9 @@ final class DurableSiteStore implements SiteStore {
                 }
                 logged.retryTasks();
                 reserve.restore();
+                if (settings.getAvailablePageBytes() < settings.tableBytes()) {
+                    counts.getMemory().releaseSlabsAbove(settings.getAvailablePageBytes());
+                }
             }
             if (phase == Phase.APPENDING && group.isEmpty()) {
                 if (writeFailed && withRetries && !reserve.isInUse()) {
@@ -406,9 +409,12 @@ final class DurableSiteStore implements SiteStore {
         if (writeFailed && areRefusedKeysBlocking()) {
             spillPolicy.requestSpill();
         }
-        // A mirror that is short of space confirms one group after a deletion, so the spill must precede the next.
-        int[] retainedIds =
-                spillPolicy.pollSpill(/* waitsForPlan= */ isDeletionDelayed()).orElse(null);
+        // A mirror that is short of space confirms one group after a deletion or an expiry, so the spill must precede
+        // the next.
+        boolean isExpiryDelayed = isGroupDelayed() && spillPolicy.requestDeadKeyCount();
+        int[] retainedIds = spillPolicy
+                .pollSpill(/* waitsForPlan= */ isExpiryDelayed || isDeletionDelayed())
+                .orElse(null);
         if (retainedIds == null) {
             if (loggedKeyCount == counts.getDictionary().getKeyCount() && !spillPolicy.isPlanning()) {
                 snapshotter.startSnapshotIfDue();
@@ -428,9 +434,13 @@ final class DurableSiteStore implements SiteStore {
                 && logged.getDirectory().hasSpaceFor(settings.getReserveBytes());
     }
 
-    /** Returns true if a ranking is deleted, and the group has waited for a mirror from one maintenance to the next. */
+    /** Returns true if the group has waited for a mirror from one maintenance to the next. */
+    private boolean isGroupDelayed() {
+        return unappliedMaintenanceCount > 1;
+    }
+
     private boolean isDeletionDelayed() {
-        return unappliedMaintenanceCount > 1 && counts.hasDeletedRankings();
+        return isGroupDelayed() && counts.hasDeletedRankings();
     }
 
     /**

@@ -49,6 +49,17 @@ final class SpillPolicy {
         hasDeletedRanking |= planTask == null;
     }
 
+    /** Makes the next poll count the dead keys, if any entry has expired since the previous plan. Returns true if it will. */
+    boolean requestDeadKeyCount() {
+        if (droppedEntryCount + counts.takeDroppedEntryCount() == 0) {
+            return false;
+        }
+        hasDeletedRanking |= planTask != null && counts.hasDeletionSinceSpill();
+        planTask = null; // It may be from before the expiry.
+        droppedEntryCount = counts.getDictionary().getKeyCount();
+        return true;
+    }
+
     /** Makes the plan of a spill that could not be logged be made again. */
     void handleSpillFailed() {
         hasDeletedRanking = counts.hasDeletionSinceSpill();
@@ -76,7 +87,7 @@ final class SpillPolicy {
     }
 
     boolean isAtMemoryLimit() {
-        return counts.getUsedBytes() >= settings.tableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
+        return counts.getUsedBytes() >= getTableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
     }
 
     /** Pacing the new table by the spill's progress turns one long wait at the memory limit into many short ones. */
@@ -86,7 +97,20 @@ final class SpillPolicy {
         }
         double allowance = FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.orElse(0);
         long startBytes = progress.isPresent() ? counts.getUsedBytesAtSpill() : getSpillBytes();
-        return counts.getUsedBytes() - startBytes > allowance * (settings.tableBytes() - startBytes);
+        return counts.getUsedBytes() - startBytes > allowance * (getTableBytes() - startBytes);
+    }
+
+    /**
+     * For a replica, which does not know when its site's tables are full: returns true if the site would spill to drop dead
+     * keys. The next true result needs as many expired entries again. Call it only while no spill is running.
+     */
+    boolean pollDeadKeys() throws IOException {
+        droppedEntryCount += counts.takeDroppedEntryCount();
+        if (droppedEntryCount < getDeadKeyLimit()) {
+            return false;
+        }
+        droppedEntryCount = 0;
+        return counts.startSpillPlan().getResult().deadKeyCount() >= getDeadKeyLimit();
     }
 
     /** Returns how far a site lets the next table grow during the current spill, if full tables have caused that. */
@@ -96,8 +120,7 @@ final class SpillPolicy {
 
     private void startPlanIfDue() {
         droppedEntryCount += counts.takeDroppedEntryCount();
-        double deadKeyLimit =
-                Math.max(1, DEAD_KEY_FRACTION * counts.getDictionary().getKeyCount());
+        double deadKeyLimit = getDeadKeyLimit();
         if (isFull() || hasDeletedRanking || droppedEntryCount >= deadKeyLimit) {
             minDeadKeyCount = hasDeletedRanking ? 1 : deadKeyLimit;
             hasDeletedRanking = false;
@@ -106,13 +129,22 @@ final class SpillPolicy {
         }
     }
 
+    private double getDeadKeyLimit() {
+        return Math.max(1, DEAD_KEY_FRACTION * counts.getDictionary().getKeyCount());
+    }
+
     /** The rest of the memory takes the new tables until the frozen ones are on disk, which takes longer for several. */
     private static double getSpillFraction(Counts counts) {
         return counts.getRankings().size() > 1 ? 2.0 / 3 : 0.75;
     }
 
+    /** Returns the limit of {@link Counts#getUsedBytes}, which is lower while queries or requests have grown the heap. */
+    private long getTableBytes() {
+        return Math.min(settings.tableBytes(), settings.getAvailablePageBytes() + counts.getChargedHeapBytes());
+    }
+
     private long getSpillBytes() {
-        return (long) (settings.tableBytes() * getSpillFraction(counts));
+        return (long) (getTableBytes() * getSpillFraction(counts));
     }
 
     private boolean isFull() {
