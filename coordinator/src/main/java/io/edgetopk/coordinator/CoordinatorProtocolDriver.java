@@ -11,8 +11,10 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +55,11 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
 
         void handleLeadershipChanged(Leadership leadership);
 
+        /** {@code frame} is one of {@link BackupCodec}. */
+        void handleBackupFrame(Link link, byte[] frame);
+
+        void handleLinkClosed(long linkId);
+
         void handleFatalError(Throwable cause);
     }
 
@@ -63,6 +70,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
             new ScheduledThreadPoolExecutor(1, task -> new Thread(task, "protocol"));
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
+
+    /** By link id, when the site's next tick is due. */
+    private final Map<Long, Long> expectedAtMs = new HashMap<>();
 
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile boolean hasFailed;
@@ -186,7 +196,9 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
             if (suspendsReading) {
                 link.setReading(true);
             }
-            return protocol.handleMessage(link.getId(), frame, nowMs);
+            return BackupCodec.isBackupFrame(frame)
+                    ? handleBackupFrame(link, frame, nowMs)
+                    : protocol.handleMessage(link.getId(), frame, nowMs);
         });
     }
 
@@ -199,7 +211,11 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     public void handleDisconnected(Link link, String reason) {
         LOG.info("Closed {}: {}", link, reason);
         links.remove(link.getId());
-        submitStep(nowMs -> protocol.handleDisconnected(link.getId(), nowMs));
+        submitStep(nowMs -> {
+            expectedAtMs.remove(link.getId());
+            environment.handleLinkClosed(link.getId());
+            return protocol.handleDisconnected(link.getId(), nowMs);
+        });
     }
 
     /** Drops link events from now on. The replica must be closed first. */
@@ -207,6 +223,17 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
     public void close() {
         thread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
         thread.shutdown();
+    }
+
+    /** Any frame meets the link's expectation, so this one renews it. */
+    private Output handleBackupFrame(Link link, byte[] frame, long nowMs) {
+        environment.handleBackupFrame(link, frame);
+        Output output = Output.create();
+        long delayMs = expectedAtMs.getOrDefault(link.getId(), nowMs) - nowMs;
+        if (delayMs > 0) {
+            output.expectations().add(new Output.Expectation(link.getId(), delayMs));
+        }
+        return output;
     }
 
     /** After a failure the state is undefined, so nothing is applied to it and no snapshot of it is taken. */
@@ -263,6 +290,7 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
         for (Output.Expectation expectation : output.expectations()) {
             Link link = links.get(expectation.linkId());
             if (link != null) {
+                expectedAtMs.put(link.getId(), MonotonicClock.getNowMs() + expectation.delayMs());
                 link.expectFrame(expectation.delayMs());
             }
         }

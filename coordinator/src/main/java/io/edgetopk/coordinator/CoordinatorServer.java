@@ -5,6 +5,7 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.coordinator.history.SiteBackupDriver;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.RaftReplica;
@@ -17,6 +18,7 @@ import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkCounters;
 import io.edgetopk.transport.link.LinkServer;
 import io.edgetopk.transport.tls.NodeCredentials;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +59,7 @@ public final class CoordinatorServer implements Closeable {
     private final ConsistentReader reader;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;
+    private final SiteBackupDriver siteBackup;
     private final SitePortMonitor sitePortMonitor;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
@@ -78,6 +82,7 @@ public final class CoordinatorServer implements Closeable {
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         answerHistory =
                 new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
+        siteBackup = new SiteBackupDriver(answerHistory, this::findBackupCluster);
         sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
@@ -111,6 +116,7 @@ public final class CoordinatorServer implements Closeable {
         httpLoops.close();
         linkLoops.close();
         streams.close();
+        siteBackup.close();
         answerHistory.close();
         try (driver) {
             replica.close();
@@ -124,6 +130,7 @@ public final class CoordinatorServer implements Closeable {
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
+        siteBackup.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();
@@ -170,6 +177,18 @@ public final class CoordinatorServer implements Closeable {
                 recentStates.getLatest().statistics(),
                 answerHistory.getSourceIds(),
                 ReplicaDetails.LOCAL_ZONE_DATABASE));
+    }
+
+    private Optional<SiteBackupDriver.Cluster> findBackupCluster() {
+        AppliedState state = recentStates.getLatest();
+        Map<Integer, String> directories = state.rankings().values().stream()
+                .filter(ranking -> state.closings().containsKey(ranking.name()))
+                .collect(Collectors.toMap(ranking -> ranking.view().id(), PublishedRanking::getPeriodDirectory));
+        return Optional.ofNullable(state.clusterId())
+                .map(id -> new SiteBackupDriver.Cluster(
+                        Long.parseUnsignedLong(id, 16),
+                        directories,
+                        replica.getLeadership().isSelf()));
     }
 
     /** Returns the leader's site listener, if another replica leads. */
@@ -267,6 +286,16 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public void handleLeadershipChanged(Leadership leadership) {
             streams.closeStreams();
+        }
+
+        @Override
+        public void handleBackupFrame(Link link, byte[] frame) {
+            siteBackup.handleFrame(link, frame);
+        }
+
+        @Override
+        public void handleLinkClosed(long linkId) {
+            siteBackup.removeLink(linkId);
         }
 
         @Override

@@ -32,6 +32,11 @@ final class CoordinatorLinks {
         return new SiteProtocolDriver(protocol, log, readers, inbox, relay, directLinks);
     }
 
+    /** Puts {@code service} between the links and the driver. */
+    void serveBackups(BackupService service) {
+        inbox.setInterceptor(service);
+    }
+
     /** Returns true while the driver reads a cut. Writer thread only. */
     boolean hasRunningRead() {
         return readers != null && readers.hasRunningRead();

@@ -188,6 +188,8 @@ public final class SiteServer {
         protocol.restoreCertificates(new JournalFiles(settings.dataDirectory()));
         SiteProtocolDriver driver = links.createDriver(protocol, store);
         driver.serveMergeRequests(mergeRequests);
+        links.serveBackups(
+                new BackupService(settings.dataDirectory(), settings.protocol().linkBytesPerSecond(), store, driver));
         var expiry = new WindowExpiry(store, () -> driver.getStatus().leaderId() != null || links.hasRunningRead());
         var writer = new SiteWriter(store, committer, queue, driver, expiry, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
+import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.TopK;
+import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -25,6 +27,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -115,6 +118,45 @@ class ClosedPeriodIT {
         cluster.removeData("c1");
         cluster.restartNodes(List.of("c1"));
         assertThat(waitForPeriod("c1", PeriodAnswer::isFinal)).isEqualTo(closed);
+    }
+
+    @Test
+    void finalAnswerSurvivesTheLossOfEveryCoordinatorDiskAndItsCopiesEndWithTheRanking() throws Exception {
+        createRanking("rebuilt");
+        postEvents(cluster.getSiteIds(), Instant.now());
+        PeriodAnswer closed = checkFinalAnswer();
+        await().atMost(TIMEOUT).until(this::countSitesWithCopy, count -> count == 3);
+        String clusterId = cluster.fetchResource(cluster.waitForLeader(), "/v1/status", CoordinatorStatus.class)
+                .clusterId();
+
+        cluster.killNodes(cluster.getCoordinatorIds());
+        cluster.killNodes(cluster.getSiteIds());
+        for (String id : cluster.getCoordinatorIds()) {
+            cluster.removeData(id);
+        }
+        cluster.restartNodes(cluster.getCoordinatorIds());
+        cluster.restartNodes(cluster.getSiteIds());
+        cluster.runAdminCommand(
+                "c1", "init", "--cluster-id", clusterId, "--sites", String.join(",", cluster.getSiteIds()));
+
+        for (String id : cluster.getCoordinatorIds()) {
+            assertThat(waitForPeriod(id, PeriodAnswer::isFinal)).isEqualTo(closed);
+        }
+        cluster.runAdminCommand(cluster.waitForLeader(), "rankings", "delete", name);
+        await().atMost(TIMEOUT).until(this::countSitesWithCopy, count -> count == 0);
+    }
+
+    private long countSitesWithCopy() {
+        String fileName = Long.toString(end.toEpochMilli() - 1);
+        return cluster.getSiteIds().stream()
+                .map(id -> cluster.getSpec(id)
+                        .dataDirectory()
+                        .resolve("final-answers")
+                        .toFile()
+                        .listFiles())
+                .filter(directories -> directories != null
+                        && Stream.of(directories).anyMatch(directory -> new File(directory, fileName).exists()))
+                .count();
     }
 
     private void createRanking(String newName) throws IOException, InterruptedException {

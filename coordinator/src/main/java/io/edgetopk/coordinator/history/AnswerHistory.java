@@ -138,6 +138,20 @@ public final class AnswerHistory implements AutoCloseable {
         return submitQuery(ranking, () -> files.readKeyHistory(ranking, key, from, to));
     }
 
+    HourFiles getFiles() {
+        return files;
+    }
+
+    boolean isComplete(String ranking) {
+        return progress.isComplete(ranking);
+    }
+
+    /** Returns the start of the retention, which is negative while the time is unknown. */
+    long getOldestTimeMs() {
+        Catalog current = catalog;
+        return Math.min(current == null ? 0 : current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
+    }
+
     /** Waits for a write in progress, so that another process may take the directory. */
     @Override
     public void close() {
@@ -183,7 +197,7 @@ public final class AnswerHistory implements AutoCloseable {
         Catalog current = catalog;
         Set<String> rankings = current == null ? Set.of() : current.rankings();
         if (current != null) {
-            long oldestMs = Math.min(current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
+            long oldestMs = getOldestTimeMs();
             try {
                 deleteObsoleteFiles(directories, rankings, oldestMs);
             } catch (IOException e) {
@@ -238,7 +252,7 @@ public final class AnswerHistory implements AutoCloseable {
         }
     }
 
-    private static ScheduledExecutorService createPool(String threadName, int threadCount) {
+    static ScheduledExecutorService createPool(String threadName, int threadCount) {
         return new ScheduledThreadPoolExecutor(
                 threadCount, new DefaultThreadFactory(threadName, true), new ThreadPoolExecutor.DiscardPolicy());
     }

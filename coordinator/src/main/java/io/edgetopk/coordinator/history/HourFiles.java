@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,6 +55,10 @@ public final class HourFiles {
 
     private final Path root;
     private final Runnable onFileLost;
+
+    /** The results of {@link #listTimes}, until the ranking's files change. */
+    private final Map<String, NavigableSet<Long>> cachedTimes = new ConcurrentHashMap<>();
+
     private volatile int formatVersion = Sections.FORMAT_VERSION;
 
     /** @param onFileLost runs when a corrupt file has been set aside */
@@ -80,6 +86,7 @@ public final class HourFiles {
     }
 
     private void replaceFile(String ranking, long hourMs, byte[] bytes) throws IOException {
+        cachedTimes.remove(ranking);
         Files.createDirectories(root.resolve(ranking));
         Path temporary = root.resolve(ranking).resolve("hour.tmp");
         try (var output = new FileOutputStream(temporary.toFile())) {
@@ -128,6 +135,21 @@ public final class HourFiles {
         }
         points.removeIf(point -> point.time().isBefore(from) || point.time().isAfter(to));
         return new KeyHistory(key, points);
+    }
+
+    /** Returns the times of all stored answers. */
+    synchronized NavigableSet<Long> listTimes(String ranking) throws IOException {
+        NavigableSet<Long> cached = cachedTimes.get(ranking);
+        if (cached == null) {
+            var times = new TreeSet<Long>();
+            for (long hourMs : listHours(ranking)) {
+                readFile(ranking, hourMs, HourCodec::readTimes)
+                        .ifPresent(hour -> Arrays.stream(hour).forEach(times::add));
+            }
+            cached = Collections.unmodifiableNavigableSet(times);
+            cachedTimes.put(ranking, cached);
+        }
+        return cached;
     }
 
     /** Returns a hash of the times in each hour, by which two replicas compare their files. */
@@ -193,11 +215,13 @@ public final class HourFiles {
     }
 
     synchronized void deleteRanking(String ranking) throws IOException {
+        cachedTimes.remove(ranking);
         FileUtils.deleteFully(root.resolve(ranking));
     }
 
     /** Deletes the hours that end at or before {@code timeMs}. */
     synchronized void deleteHoursBefore(String ranking, long timeMs) throws IOException {
+        cachedTimes.remove(ranking);
         for (long hourMs : listHours(ranking).headSet(timeMs - HOUR_MS, true)) {
             Files.deleteIfExists(resolveFile(ranking, hourMs));
         }
@@ -219,6 +243,7 @@ public final class HourFiles {
         } catch (CorruptFileException e) {
             LOG.warn("Renaming {} to *.corrupt, to copy it from a peer: {}", file, e.getMessage());
             Files.move(file, Path.of(file + ".corrupt"), StandardCopyOption.ATOMIC_MOVE);
+            cachedTimes.remove(ranking);
             onFileLost.run();
             return Optional.empty();
         } catch (IOException e) {

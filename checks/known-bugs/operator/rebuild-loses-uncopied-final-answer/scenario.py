@@ -1,32 +1,27 @@
-"""A period closes after the backup of the history. Every coordinator disk is then lost, and the backup is restored."""
+"""Every coordinator disk is lost while the leader copies a large final answer to the sites."""
 
-import shutil
+import random
 import time
 
 from cluster import create_time_zone, format_time, poll_until, run_scenario, send_request, sleep_until, wait_until
-from faults import copy_running_node, create_ranking
+from faults import create_ranking
 
 
 def check_final_answer(cluster, _):
     cluster.start_cluster({"s1": []})
     period_end_s = int(time.time()) + 12
-    create_ranking(cluster, "hourly", window="hour", grace="0s", time_zone=create_time_zone(period_end_s))
+    create_ranking(cluster, "hourly", window="hour", k=1000, grace="0s", time_zone=create_time_zone(period_end_s))
     cluster.wait_for_watermarks("hourly", {"s1": 0})
-    cluster.send_events("s1", {"/a": 30}, (period_end_s - 5) * 1000)
-    cluster.wait_for_watermarks("hourly", {"s1": 30})
-    copy_running_node(cluster, "c1", "backup")
+    generator = random.Random(1)  # The keys' 500 kB take 8 s to copy.
+    cluster.send_events("s1", {"/" + generator.randbytes(500).hex(): 1 for _ in range(1000)}, (period_end_s - 5) * 1000)
     sleep_until(period_end_s)
     path = f"/v1/rankings/hourly/history?period={format_time(period_end_s - 5)}"
     final_answer = cluster.wait_for_answer(path, "a final answer", lambda answer: answer["final"])
-    time.sleep(4)  # The site deletes the closed period's counts.
+    time.sleep(2)  # The site deletes the closed period's counts.
 
     cluster.rebuild_cluster(["s1"])
-    cluster.wait_for_watermarks("hourly", {"s1": 30})
-    cluster.stop_node("c1")
-    shutil.copytree(cluster.get_path("backup/history"), cluster.get_path("c1/history"), dirs_exist_ok=True)
-    cluster.start_coordinator("c1")
     cluster.wait_for_answer("/v1/rankings/hourly", "a live answer", lambda answer: answer["status"] == "live")
-    poll_until(lambda: (cluster.find_json(path) or {}).get("final"), 12)
+    poll_until(lambda: (cluster.find_json(path) or {}).get("final"), 20)
     status, answer = wait_until("200 or 404", lambda: (
         (reply := send_request(cluster.get_port("c1"), "GET", path))[0] in (200, 404) and reply))
     expected = f"expected: final=True total={final_answer['total']} as before"
