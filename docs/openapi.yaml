@@ -5,7 +5,8 @@ info:
   description: >-
     The HTTP APIs of sites, coordinators and mirrors. An operation's tags name the servers that have it. A server without
     tokens needs none; an admin token has every scope. Clients should ignore fields that they do not know.
-    A coordinator does not run an admin command whose client has closed, or half-closed, the connection.
+    A coordinator does not run an admin command whose client has closed, or half-closed, the connection, nor a site a `mirrors/skip`.
+    For 5 s after a pause of its process of 2 s or more, it answers those commands with 503.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - {url: "http://127.0.0.1:7000", description: The first coordinator of `edgetopk cluster`}

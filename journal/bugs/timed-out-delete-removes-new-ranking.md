@@ -14,6 +14,11 @@ A command thus starts only while its client waits.
 
 **Cost.** A client that half-closes its connection after an admin request, as `nc -N` does, gets 400.
 
-**Limits.** A proxy that keeps its connection to the replica open after its own client has left hides the timeout. A pause between the check and the submission is not detected.
+**Behind a proxy.** One that keeps its connection open after its own client has left hid the timeout. The same check now fails with 503 if the process was paused for 2 s or more, after the request
+was read or in the 5 s before (`PauseDetector`). The cost is that admin commands must be repeated for those 5 s. `PausedCommandIT` shows it.
+
+**At a site.** `mirrors skip` had no check at all. It now has both, made once the writer thread is responsive (`MirrorApiTest`). A merge's steps have none: a late step is one whose reply was lost.
+
+**Limits.** A request that a proxy or the network itself delays cannot be told from a new one. A pause between the check and the submission is not detected.
 
 **Test.** `AdminApiTest.doesNotRunACommandWhoseClientClosedTheConnectionDuringAPause`.

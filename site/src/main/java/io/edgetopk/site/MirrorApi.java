@@ -8,6 +8,7 @@ import io.edgetopk.client.api.MirrorList;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.transport.Metrics;
 import io.edgetopk.transport.http.AccessScope;
+import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.util.List;
@@ -22,7 +23,7 @@ final class MirrorApi {
     private final WakeupSignal wakeup;
 
     /** Bounded by the HTTP server's connection limit. */
-    private final Queue<CompletableFuture<Response>> skipRequests = new ConcurrentLinkedQueue<>();
+    private final Queue<CompletableFuture<PrimaryProtocol>> skipSteps = new ConcurrentLinkedQueue<>();
 
     private volatile MirrorList status;
 
@@ -35,7 +36,7 @@ final class MirrorApi {
 
     void register(Router router, Metrics metrics) {
         router.addRoute("GET", "/v1/mirrors", AccessScope.READ, request -> Response.ofJson(200, Json.toBytes(status)))
-                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", AccessScope.ADMIN, request -> requestSkip())
+                .addAsyncRoute("POST", "/v1/admin/mirrors/skip", AccessScope.ADMIN, this::requestSkip)
                 .discardBody();
         metrics.addGauge(
                 "edgetopk_site_mirror_in_sync",
@@ -53,26 +54,40 @@ final class MirrorApi {
         status = current;
     }
 
-    /** Answers the waiting requests, on the thread that owns {@code protocol}. */
+    /** Continues the waiting requests, on the thread that owns {@code protocol}. */
     void runSkipRequests(PrimaryProtocol protocol) {
-        for (CompletableFuture<Response> result = skipRequests.poll(); result != null; result = skipRequests.poll()) {
-            try {
-                var body = new Admin.Result(protocol.skipBlockingMirrors());
-                result.complete(Response.ofJson(200, Json.toBytes(body)));
-            } catch (IllegalStateException e) {
-                result.complete(refuseSkip(String.valueOf(e.getMessage())));
-            }
+        for (CompletableFuture<PrimaryProtocol> step = skipSteps.poll(); step != null; step = skipSteps.poll()) {
+            step.complete(protocol);
         }
     }
 
-    private CompletableFuture<Response> requestSkip() {
+    /** The client is checked once the writer is responsive, because other mirrors may be blocking after a stall. */
+    private CompletableFuture<Response> requestSkip(Request request) {
         if (status.mirrors().isEmpty()) {
             return CompletableFuture.completedFuture(refuseSkip("the site has no mirrors"));
         }
-        var result = new CompletableFuture<Response>();
-        skipRequests.add(result);
+        return runOnWriter(protocol -> request)
+                .thenCompose(Request::checkClientClosed)
+                .thenCompose(isClosed -> isClosed
+                        ? CompletableFuture.completedFuture(Response.ofError(
+                                400, "bad_request", "no mirror was skipped, because the client closed the connection"))
+                        : runOnWriter(MirrorApi::skipMirrors));
+    }
+
+    private <T> CompletableFuture<T> runOnWriter(Function<PrimaryProtocol, T> task) {
+        var step = new CompletableFuture<PrimaryProtocol>();
+        CompletableFuture<T> result = step.thenApply(task);
+        skipSteps.add(step);
         wakeup.sendSignal();
         return result;
+    }
+
+    private static Response skipMirrors(PrimaryProtocol protocol) {
+        try {
+            return Response.ofJson(200, Json.toBytes(new Admin.Result(protocol.skipBlockingMirrors())));
+        } catch (IllegalStateException e) {
+            return refuseSkip(String.valueOf(e.getMessage()));
+        }
     }
 
     private static Response refuseSkip(String reason) {

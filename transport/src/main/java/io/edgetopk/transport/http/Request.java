@@ -21,6 +21,7 @@ public final class Request {
     private final Map<String, List<String>> queryParameters;
     private final RequestBody body;
     private final Executor executor;
+    private final long readAtNanos = System.nanoTime();
     private final Supplier<CompletableFuture<Boolean>> closeCheck;
 
     Request(
@@ -38,9 +39,20 @@ public final class Request {
         this.closeCheck = closeCheck;
     }
 
-    /** Completes, on the I/O thread, with whether the client has closed the connection or its direction of it. */
+    /**
+     * Completes, on the I/O thread, with whether the client has closed the connection or its direction of it. On an admin
+     * route it fails with 503 after a pause of this process, because a proxy's connection can outlast its client's.
+     */
     public CompletableFuture<Boolean> checkClientClosed() {
-        return closeCheck.get();
+        return closeCheck.get().thenApply(isClosed -> {
+            if (!isClosed && PauseDetector.PROCESS.mayHaveDelayed(readAtNanos, System.nanoTime())) {
+                throw new HttpException(
+                        503,
+                        "not_current",
+                        "the command was not executed, because it may have waited through a pause of the server: repeat it");
+            }
+            return isClosed;
+        });
     }
 
     /** Returns the connection's I/O thread, for building the response away from a thread that is a bottleneck. */

@@ -64,6 +64,9 @@ public final class Router {
 
     /** The body of a request is discarded as it arrives, unless {@code method} is POST or PUT. */
     public Router addAsyncRoute(String method, String path, AccessScope scope, Handler handler) {
+        if (scope == AccessScope.ADMIN) {
+            PauseDetector.PROCESS.start();
+        }
         boolean readsBody = method.equals("POST") || method.equals("PUT");
         routes.add(new Route(method, path, scope, handler, readsBody, new ArrayList<>()));
         return this;
