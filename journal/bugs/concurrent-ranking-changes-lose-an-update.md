@@ -12,4 +12,7 @@
 
 **Cost.** Four bits in the command.
 
+**Open.** The race remains while a replica runs 0.3. Its state machine applies whole definitions, and has no command that fails after a concurrent change; its own API resolves nothing. Refusing omitted
+settings then would also refuse the repetition of a creation. `KnownConcurrentChangeTest` shows it.
+
 **Test.** `AdminApiTest.omittedSettingsKeepTheValuesOfAConcurrentChange`.

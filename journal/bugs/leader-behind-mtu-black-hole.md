@@ -13,4 +13,5 @@ election for 10 s, since its log is the longest. In the same scenario fresh answ
 **Cost.** That is longer than after a crash, because a shorter stall also occurs on a busy host. An entry that takes over 10 s to reach any
 follower causes an election. So that such an entry can still commit, that replica's timeout is 45 s for the next 10 minutes.
 
-**Test.** `PartialLinkFaultTest.leaderWhoseEntriesReachNoFollowerIsReplaced` and `CommitStallMonitorTest`.
+**Test.** `PartialLinkFaultTest.leaderWhoseEntriesReachNoFollowerIsReplaced` and `CommitStallMonitorTest`. `operator/leader-that-loses-large-packets-is-late` in
+`checks/known-bugs` shows the delay that remains.

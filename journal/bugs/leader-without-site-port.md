@@ -12,4 +12,4 @@ the leadership to that follower, which has a link and so keeps it. In the same s
 
 **Cost.** One election. A leader that still has a link to any site keeps leading, and a follower of release 0.3 cannot take over this way.
 
-**Test.** `SitePortMonitorTest`.
+**Test.** `SitePortMonitorTest`. `operator/leader-without-site-port-is-late` in `checks/known-bugs` shows the delay that remains.

@@ -151,8 +151,8 @@ class AdminApiTest {
         }
     }
 
-    private static InetSocketAddress startApi(
-            TestCoordinators cluster, EventLoops loops, Router router, StateSequence states) throws IOException {
+    static InetSocketAddress startApi(TestCoordinators cluster, EventLoops loops, Router router, StateSequence states)
+            throws IOException {
         new AdminApi(cluster.getReplica("c1"), () -> states.current, unused -> CompletableFuture.completedFuture(true))
                 .addRoutes(router);
         var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));
@@ -168,7 +168,7 @@ class AdminApiTest {
         }
     }
 
-    private static HttpResponse<String> sendPut(InetSocketAddress address, String name, String body) {
+    static HttpResponse<String> sendPut(InetSocketAddress address, String name, String body) {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://" + Addresses.format(address) + "/v1/admin/rankings/" + name))
                 .PUT(HttpRequest.BodyPublishers.ofString(body))
