@@ -12,4 +12,4 @@ read in a group of five needs too.
 
 **Cost.** `/readyz` is still 200 for those 5 s. A shorter timeout would fail it on a busy host whose reads succeed.
 
-**Test.** `PartialLinkFaultTest.followerIsUnavailableWhileItCannotCallTheLeader`.
+**Test.** `PartialLinkFaultTest.followerIsUnavailableWhileItCannotCallTheLeader` and `followerOfFiveIsUnavailableWhileItCanCallOnlyTheLeader`.

@@ -57,6 +57,7 @@ public final class CoordinatorServer implements Closeable {
     private final CoordinatorProtocolDriver driver;
     final RaftReplica replica;
     private final ConsistentReader reader;
+    private final SiteReportGate reportGate;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;
     private final SiteBackupDriver siteBackup;
@@ -79,6 +80,7 @@ public final class CoordinatorServer implements Closeable {
                 new DriverEnvironment());
         replica = new RaftReplica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, recentStates);
+        reportGate = new SiteReportGate(replica);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         answerHistory =
                 new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
@@ -134,7 +136,7 @@ public final class CoordinatorServer implements Closeable {
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();
-        var rankingRouter = new RankingRouter(router, reader);
+        var rankingRouter = new RankingRouter(router, reader, reportGate);
         new ReadApi(rankingRouter, streams).addRoutes();
         new HistoryApi(answerHistory).addRoutes(rankingRouter);
         new CountApi(replica, driver).addRoutes(rankingRouter);
@@ -176,7 +178,8 @@ public final class CoordinatorServer implements Closeable {
                 wan,
                 recentStates.getLatest().statistics(),
                 answerHistory.getSourceIds(),
-                ReplicaDetails.LOCAL_ZONE_DATABASE));
+                ReplicaDetails.LOCAL_ZONE_DATABASE,
+                reportGate.isClosed()));
     }
 
     private Optional<SiteBackupDriver.Cluster> findBackupCluster() {
@@ -255,7 +258,7 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public CompletableFuture<?> proposeCommand(byte[] command) {
             long startNanos = System.nanoTime();
-            return replica.proposeCommand(command)
+            return replica.appendCommand(command)
                     .thenRun(() -> commitSeconds.recordValue((System.nanoTime() - startNanos) / 1e9));
         }
 
@@ -266,6 +269,7 @@ public final class CoordinatorServer implements Closeable {
 
         @Override
         public void handleNewState(AppliedState previous, AppliedState current) {
+            reportGate.handleNewState(previous, current);
             periodCloser.handleNewState(previous, current, MonotonicClock.getNowMs());
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());

@@ -28,8 +28,10 @@ final class RankingRouter {
 
     private final Router router;
     private final ConsistentReader reader;
+    private final SiteReportGate reportGate;
 
-    RankingRouter(Router router, ConsistentReader reader) {
+    RankingRouter(Router router, ConsistentReader reader, SiteReportGate reportGate) {
+        this.reportGate = reportGate;
         this.router = router;
         this.reader = reader;
     }
@@ -77,6 +79,7 @@ final class RankingRouter {
             if (ranking == null) {
                 throw createUnknownRankingError(state, name);
             }
+            reportGate.checkRanking(ranking);
             return HttpFailures.mapNotCurrent(responder.createResponse(state, ranking));
         });
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param siteAddress its site listener, as HOST:PORT, to which a follower relays
  * @param historySources the peers whose stored answers it has; null from release 0.3
  * @param zoneDatabase the version of its JDK's time zone database; null from release 0.3
+ * @param awaitsSites whether its {@link SiteReportGate} is closed; false from release 0.3
  */
 record ReplicaDetails(
         String siteAddress,
@@ -25,7 +26,8 @@ record ReplicaDetails(
         WanCounters wan,
         Statistics statistics,
         @Nullable Set<String> historySources,
-        @Nullable String zoneDatabase) {
+        @Nullable String zoneDatabase,
+        boolean awaitsSites) {
     static final String LOCAL_ZONE_DATABASE =
             ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
 

@@ -18,7 +18,7 @@ public final class SiteBackupDriver implements AutoCloseable {
     private static final long INTERVAL_MS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(SiteBackupDriver.class);
 
-    /** @param directories by ranking id, those of the calendar rankings' periods */
+    /** The applied state. {@code directories} are those of the calendar rankings' periods, by ranking id. */
     public record Cluster(long id, Map<Integer, String> directories, boolean isLeader) {}
 
     private final AnswerHistory history;

@@ -109,6 +109,7 @@ final class RaftNode implements Closeable {
                 .setParameters(RatisConfiguration.createParameters(settings, guardedCustomizer))
                 .setStateMachine(stateMachine)
                 .build();
+        RatisConfiguration.extendAppendTimeout(server.getProperties());
         snapshotTransfers = SnapshotFlowControl.installInterceptor(getPeerClients(server));
         division = server.getDivision(GROUP_ID);
         electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());

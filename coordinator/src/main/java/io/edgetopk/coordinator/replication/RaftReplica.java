@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,12 @@ public final class RaftReplica implements Closeable {
 
     /** A probe has half the timeout of a read, so a few failed probes do not show that reads fail. */
     private static final long PEER_SILENCE_TIMEOUT_MS = 5_000;
+
+    /**
+     * gRPC enlarges the window with the bandwidth-delay product that it measures. Ratis's fixed 1 MiB fills the queue of a slow
+     * link, which then delays or drops the heartbeats.
+     */
+    private static final int INITIAL_WINDOW_BYTES = 8 << 10;
 
     private static final long MEMBERSHIP_TIMEOUT_MS = RaftNode.STAGING_TIMEOUT_MS + COMMIT_TIMEOUT_MS;
     private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
@@ -157,6 +164,11 @@ public final class RaftReplica implements Closeable {
                 .or(() -> findSilentPeerReason(current).map(reason -> "replica " + settings.id() + " " + reason));
     }
 
+    /** Returns the time since this replica caught up after its start, or empty until then. */
+    public OptionalLong findRecoveryAgeMs() {
+        return recovery.findRecoveryAgeMs();
+    }
+
     /** Returns whether every other member is in {@code reachableIds}, or has been silent for seconds. */
     public boolean isReachabilityKnown(Set<String> reachableIds) {
         return monitor.isReachabilityKnown(node.getMembership().collectMembers().keySet(), reachableIds);
@@ -209,6 +221,14 @@ public final class RaftReplica implements Closeable {
     /** Commits {@code command} if this replica leads. */
     public CompletableFuture<CommitResult> proposeCommand(byte[] command) {
         return Futures.limitDuration(node.appendCommand(command), COMMIT_TIMEOUT_MS, "the commit");
+    }
+
+    /**
+     * Like {@link #proposeCommand}, but waits for as long as this replica leads. A caller that repeated a large command
+     * after a timeout would add to a slow link's backlog faster than it drains.
+     */
+    public CompletableFuture<CommitResult> appendCommand(byte[] command) {
+        return node.appendCommand(command);
     }
 
     /** Commits {@code command} through the leader, whichever replica that is. */
@@ -286,7 +306,8 @@ public final class RaftReplica implements Closeable {
     }
 
     private NettyServerBuilder addServices(NettyServerBuilder builder, List<ServerInterceptor> interceptors) {
-        builder.addService(PeerMethods.bindService(
+        builder.initialFlowControlWindow(INITIAL_WINDOW_BYTES)
+                .addService(PeerMethods.bindService(
                         callerId -> replay.thenApply(ignored -> createReport()),
                         expectedId -> readIndex.describeSelf(expectedId),
                         this::proposeCommand,

@@ -24,6 +24,9 @@ final class RatisConfiguration {
     /** Ratis refuses an entry that is larger than its append buffer. */
     private static final int MAX_ENTRY_MIB = 8;
 
+    /** The largest batch takes 10 s at 1 Mbit/s. */
+    private static final long APPEND_TIMEOUT_MS = 30_000;
+
     private RatisConfiguration() {}
 
     static RaftProperties createProperties(ReplicaSettings settings, Path raftDirectory) {
@@ -48,6 +51,14 @@ final class RatisConfiguration {
         GrpcConfigKeys.TLS.setConf(parameters, tls);
         GrpcConfigKeys.Server.setServicesCustomizer(parameters, customizer);
         return parameters;
+    }
+
+    /**
+     * At an append's timeout, 3 s by default, the leader sends its entries again, behind the first copy. Call it once the
+     * server is built, whose votes keep the default of the same setting.
+     */
+    static void extendAppendTimeout(RaftProperties properties) {
+        Rpc.setRequestTimeout(properties, toDuration(APPEND_TIMEOUT_MS));
     }
 
     private static void configureTimeouts(RaftProperties properties, ReplicaSettings settings) {

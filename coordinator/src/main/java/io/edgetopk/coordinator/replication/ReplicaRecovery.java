@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -31,6 +32,7 @@ final class ReplicaRecovery {
     private final ReplicaSettings settings;
     private long firstRoundStartMs = Long.MAX_VALUE;
     private long fenceTimeMs;
+    private volatile long recoveredAtMs;
     private volatile boolean isRecovered;
     private volatile String waitReason = "has not probed its peers yet";
 
@@ -44,6 +46,10 @@ final class ReplicaRecovery {
         return isRecovered;
     }
 
+    OptionalLong findRecoveryAgeMs() {
+        return isRecovered ? OptionalLong.of(MonotonicClock.getNowMs() - recoveredAtMs) : OptionalLong.empty();
+    }
+
     /** Returns why the replica has no fence, or empty if it has one. */
     Optional<String> getWaitReason() {
         return gate.getFence() == null ? Optional.of(waitReason) : Optional.empty();
@@ -51,6 +57,7 @@ final class ReplicaRecovery {
 
     void markRecovered() {
         if (!isRecovered) {
+            recoveredAtMs = MonotonicClock.getNowMs();
             isRecovered = true;
             LOG.info("This replica has caught up and serves reads");
         }

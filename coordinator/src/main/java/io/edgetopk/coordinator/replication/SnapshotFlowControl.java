@@ -47,7 +47,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
     }
 
     /**
-     * Applies to each client that {@code peerClients} creates after this call. Ratis has no hook for client interceptors.
+     * Applies this and {@link AppendBuffer} to each client that {@code peerClients} creates after this call. Ratis has no hook for client interceptors.
      *
      * @return the interceptor of each peer's latest client, by peer id
      */
@@ -86,7 +86,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
     private Object interceptStub(Object peerClient, Field stubField) throws IOException {
         try {
             var stub = (AbstractStub<?>) stubField.get(peerClient);
-            stubField.set(peerClient, stub.withInterceptors(this));
+            stubField.set(peerClient, stub.withInterceptors(this, new AppendBuffer()));
             return peerClient;
         } catch (IllegalAccessException e) {
             throw new IOException("cannot replace " + stubField, e);

@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -58,6 +59,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
     private final Map<List<String>, Connection> voteConnections = new ConcurrentHashMap<>();
     private final Set<Connection> droppedConnections = ConcurrentHashMap.newKeySet();
+    private volatile BiConsumer<String, AppendEntriesRequestProto> appendListener = (targetId, append) -> {};
     private int electionTimeoutMs = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS;
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
@@ -228,6 +230,11 @@ final class TestGroup implements AutoCloseable {
         entryDroppingIds.add(source);
     }
 
+    /** {@code listener} gets each append with its target's id. While it blocks, that stream reads nothing. */
+    void setAppendListener(BiConsumer<String, AppendEntriesRequestProto> listener) {
+        appendListener = listener;
+    }
+
     int getRefusedSnapshotCount() {
         return refusedSnapshotCount.get();
     }
@@ -348,6 +355,9 @@ final class TestGroup implements AutoCloseable {
             return new SimpleForwardingServerCallListener<>(filter.interceptCall(call, headers, next)) {
                 @Override
                 public void onMessage(Q request) {
+                    if (request instanceof AppendEntriesRequestProto append) {
+                        appendListener.accept(targetId, append);
+                    }
                     boolean hasEntries =
                             request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0;
                     if (hasEntries && entryDroppingIds.contains(direction.get(0))) {
