@@ -5,6 +5,7 @@ import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.coordinator.history.SiteBackupDriver;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.RaftReplica;
@@ -17,6 +18,7 @@ import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkCounters;
 import io.edgetopk.transport.link.LinkServer;
 import io.edgetopk.transport.tls.NodeCredentials;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,8 +57,10 @@ public final class CoordinatorServer implements Closeable {
     private final CoordinatorProtocolDriver driver;
     final RaftReplica replica;
     private final ConsistentReader reader;
+    private final SiteReportGate reportGate;
     private final StreamHub streams;
     private final AnswerHistory answerHistory;
+    private final SiteBackupDriver siteBackup;
     private final SitePortMonitor sitePortMonitor;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
@@ -75,9 +80,11 @@ public final class CoordinatorServer implements Closeable {
                 new DriverEnvironment());
         replica = new RaftReplica(createReplicaSettings(settings, credentials), driver, this::createDetails);
         reader = new ConsistentReader(replica::awaitReadPoint, replica::awaitBarrier, recentStates);
+        reportGate = new SiteReportGate(replica);
         streams = new StreamHub(reader::readState, settings.electionTimeoutMs());
         answerHistory =
                 new AnswerHistory(settings.dataDirectory().resolve("history"), settings.historyRetention(), replica);
+        siteBackup = new SiteBackupDriver(answerHistory, this::findBackupCluster);
         sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
@@ -111,6 +118,7 @@ public final class CoordinatorServer implements Closeable {
         httpLoops.close();
         linkLoops.close();
         streams.close();
+        siteBackup.close();
         answerHistory.close();
         try (driver) {
             replica.close();
@@ -124,10 +132,11 @@ public final class CoordinatorServer implements Closeable {
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
         linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
+        siteBackup.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();
-        var rankingRouter = new RankingRouter(router, reader);
+        var rankingRouter = new RankingRouter(router, reader, reportGate);
         new ReadApi(rankingRouter, streams).addRoutes();
         new HistoryApi(answerHistory).addRoutes(rankingRouter);
         new CountApi(replica, driver).addRoutes(rankingRouter);
@@ -169,7 +178,20 @@ public final class CoordinatorServer implements Closeable {
                 wan,
                 recentStates.getLatest().statistics(),
                 answerHistory.getSourceIds(),
-                ReplicaDetails.LOCAL_ZONE_DATABASE));
+                ReplicaDetails.LOCAL_ZONE_DATABASE,
+                reportGate.isClosed()));
+    }
+
+    private Optional<SiteBackupDriver.Cluster> findBackupCluster() {
+        AppliedState state = recentStates.getLatest();
+        Map<Integer, String> directories = state.rankings().values().stream()
+                .filter(ranking -> state.closings().containsKey(ranking.name()))
+                .collect(Collectors.toMap(ranking -> ranking.view().id(), PublishedRanking::getPeriodDirectory));
+        return Optional.ofNullable(state.clusterId())
+                .map(id -> new SiteBackupDriver.Cluster(
+                        Long.parseUnsignedLong(id, 16),
+                        directories,
+                        replica.getLeadership().isSelf()));
     }
 
     /** Returns the leader's site listener, if another replica leads. */
@@ -241,7 +263,7 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public CompletableFuture<?> proposeCommand(byte[] command) {
             long startNanos = System.nanoTime();
-            return replica.proposeCommand(command)
+            return replica.appendCommand(command)
                     .thenRun(() -> commitSeconds.recordValue((System.nanoTime() - startNanos) / 1e9));
         }
 
@@ -253,6 +275,7 @@ public final class CoordinatorServer implements Closeable {
 
         @Override
         public void handleNewState(AppliedState previous, AppliedState current) {
+            reportGate.handleNewState(previous, current);
             if (!current.collectVersions().equals(previous.collectVersions())) {
                 streams.announceVersions(current.logIndex());
             }
@@ -272,6 +295,16 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public void handleLeadershipChanged(Leadership leadership) {
             streams.closeStreams();
+        }
+
+        @Override
+        public void handleBackupFrame(Link link, byte[] frame) {
+            siteBackup.handleFrame(link, frame);
+        }
+
+        @Override
+        public void handleLinkClosed(long linkId) {
+            siteBackup.removeLink(linkId);
         }
 
         @Override
