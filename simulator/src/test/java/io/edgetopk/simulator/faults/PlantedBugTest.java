@@ -1,20 +1,35 @@
 package io.edgetopk.simulator.faults;
 
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.simulator.check.AnswerChecker;
+import io.edgetopk.simulator.check.ClockHistory;
+import io.edgetopk.simulator.check.Event;
+import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Shows that the checks can fail, with bugs planted around the production store. The script {@code plant-bugs} plants
@@ -22,6 +37,7 @@ import org.junit.jupiter.api.Test;
  */
 final class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 300;
+    private static final Key KEY = Key.of("key");
 
     /** Replaces one method. {@code original} calls the real one. */
     private interface Replacement {
@@ -41,14 +57,18 @@ final class PlantedBugTest {
         });
     }
 
-    @Test
-    @Tag("system")
-    void undetectedRollbackIsCaught() {
-        // The check of the protocol nearly always notices this bug before P3, so every fault is a rollback.
-        assertCaught(
-                "P3",
-                List.of(FaultKind.SITE_DISK_ROLLED_BACK),
-                wrapStore(store -> replace(SiteStore.class, store, "containsHistory", original -> true)));
+    /** Under random faults, the check of the protocol nearly always notices this bug before P3, so it has a script. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void undetectedRollbackIsCaught(long seed) throws IOException {
+        assertThat(runRollback(seed, SiteStore::open).state()).isEqualTo(Answer.SiteState.LOG_LOST);
+
+        StoreFactory trusting =
+                wrapStore(store -> replace(SiteStore.class, store, "containsHistory", original -> true));
+        assertThatThrownBy(() -> runRollback(seed, trusting))
+                .isInstanceOf(PromiseViolation.class)
+                .hasMessageStartingWith("P3")
+                .hasMessageContaining("which lacks events of");
     }
 
     @Test
@@ -88,22 +108,42 @@ final class PlantedBugTest {
         assertCaught("liveness", wrapStore(store -> replace(SiteStore.class, store, "hasCapacity", original -> false)));
     }
 
-    private static void assertCaught(String promise, StoreFactory factory) {
-        assertCaught(promise, List.of(), factory);
+    /** Restores a site whose log then passes its reported watermark before it connects. Returns its last state. */
+    private static Answer.Site runRollback(long seed, StoreFactory factory) throws IOException {
+        var expectedLog = new ExpectedLog("s0");
+        var settings = new CoordinatorSettings(1, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES);
+        var cluster = new ScriptedCluster(seed, 1, 20, settings, factory, scheduler -> {
+            var checker = new AnswerChecker(Map.of("s0", expectedLog), List.of(KEY), new ClockHistory(scheduler));
+            return (replica, protocol, index, entry) -> checker.checkEntry(protocol, index, entry);
+        });
+        appendAndReport(cluster, expectedLog, 10);
+        MemoryDisk backup = cluster.copyDisk(0);
+        assertThat(appendAndReport(cluster, expectedLog, 5).watermark()).isEqualTo(15);
+
+        cluster.restartSite(0, backup);
+        expectedLog.startBranch(10, cluster.getNowUs());
+        return appendAndReport(cluster, expectedLog, 7);
     }
 
-    /** With empty {@code faultKinds}, each seed draws its own. */
-    private static void assertCaught(String promise, List<FaultKind> faultKinds, StoreFactory factory) {
+    private static Answer.Site appendAndReport(ScriptedCluster cluster, ExpectedLog expectedLog, int eventCount) {
+        long timeMs = cluster.getSite(0).readBatchTimeMs();
+        expectedLog.addBatch(Collections.nCopies(eventCount, new Event(0, timeMs, timeMs, 1)), timeMs);
+        cluster.appendBatch(0, Collections.nCopies(eventCount, new KeyCount(KEY, 1)));
+        cluster.runFor(10 * SECOND_US);
+        return cluster.getRanking("default").answer().sites().get(0);
+    }
+
+    private static void assertCaught(String promise, StoreFactory factory) {
         Optional<String> violation = LongStream.rangeClosed(1, MAX_SEED_COUNT)
-                .mapToObj(seed -> findViolation(seed, faultKinds, factory))
+                .mapToObj(seed -> findViolation(seed, factory))
                 .filter(message -> message.startsWith(promise))
                 .findFirst();
         assertThat(violation).isPresent();
     }
 
-    private static String findViolation(long seed, List<FaultKind> faultKinds, StoreFactory factory) {
+    private static String findViolation(long seed, StoreFactory factory) {
         try {
-            new Simulation(new SimulationContext(seed, factory, null), faultKinds).run();
+            new Simulation(seed, factory, null).run();
             return "";
         } catch (RuntimeException e) {
             // The product's own invariants notice some of these bugs first. That says nothing about the checks.

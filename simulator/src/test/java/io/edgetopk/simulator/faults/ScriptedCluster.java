@@ -7,9 +7,11 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.cluster.Cluster;
+import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
@@ -24,7 +26,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 
 /** One coordinator and sites with the production store on the simulated network. The test gives every event and fault. */
 final class ScriptedCluster {
@@ -34,28 +38,71 @@ final class ScriptedCluster {
     private final Scheduler scheduler = new Scheduler();
     private final Cluster cluster;
     private final CoordinatorNode coordinator;
+    private final RandomGenerator random;
+    private final StoreFactory storeFactory;
     private final List<SiteStore> stores = new ArrayList<>();
+    private final List<MemoryDisk> disks = new ArrayList<>();
 
     /** {@code seed} selects only the ids, the clocks' origins and the time of the election. */
     ScriptedCluster(long seed, int siteCount, int roundTripMs, int k) throws IOException {
-        var random = new SplittableRandom(seed);
-        cluster = new Cluster(scheduler, random, () -> 10 * MILLISECOND_US, (replica, protocol, index, entry) -> {});
+        this(
+                seed,
+                siteCount,
+                roundTripMs,
+                new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES),
+                SiteStore::open,
+                scheduler -> (replica, protocol, index, entry) -> {});
+    }
+
+    /** {@code observerFactory} gets the cluster's scheduler, and its observer every log entry from the first on. */
+    ScriptedCluster(
+            long seed,
+            int siteCount,
+            int roundTripMs,
+            CoordinatorSettings settings,
+            StoreFactory storeFactory,
+            Function<Scheduler, ClusterObserver> observerFactory)
+            throws IOException {
+        this.storeFactory = storeFactory;
+        random = new SplittableRandom(seed);
+        cluster = new Cluster(scheduler, random, () -> 10 * MILLISECOND_US, observerFactory.apply(scheduler));
         coordinator = cluster.addCoordinator("c1");
-        coordinator.start(new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES));
+        coordinator.start(settings);
         cluster.initialize(List.of());
         for (int index = 0; index < siteCount; index++) {
             SiteNode node = cluster.addSite(
                     "s" + index, new LinkProfile(roundTripMs * MILLISECOND_US / 2, 0, LINK_BYTES_PER_SECOND, 0));
-            SimulatedProcess process = node.startProcess();
-            SiteStore store = SiteStore.open(
-                    new MemoryDisk(),
-                    new StoreSettings(4 << 20, 1 << 20, 1 << 20, 1 << 20),
-                    task -> process.schedule(1, task),
-                    random);
-            stores.add(store);
-            node.runProtocol(store);
+            disks.add(new MemoryDisk());
+            stores.add(startSite(node, disks.get(index)));
         }
         scheduler.runFor(2 * SECOND_US);
+    }
+
+    private SiteStore startSite(SiteNode node, MemoryDisk disk) throws IOException {
+        SimulatedProcess process = node.startProcess();
+        SiteStore store = storeFactory.open(
+                disk, new StoreSettings(4 << 20, 1 << 20, 1 << 20, 1 << 20), task -> process.schedule(1, task), random);
+        node.runProtocol(store);
+        return store;
+    }
+
+    MemoryDisk copyDisk(int siteIndex) {
+        return disks.get(siteIndex).copy();
+    }
+
+    /** Kills a site and starts it on {@code disk}. The new process connects only when the cluster runs again. */
+    void restartSite(int siteIndex, MemoryDisk disk) throws IOException {
+        getSite(siteIndex).kill(/* powerLoss= */ false);
+        disks.set(siteIndex, disk);
+        stores.set(siteIndex, startSite(getSite(siteIndex), disk));
+    }
+
+    void runFor(long durationUs) {
+        scheduler.runFor(durationUs);
+    }
+
+    RankingStatus getRanking(String name) {
+        return coordinator.getProtocol().getRankings().get(name);
     }
 
     SiteNode getSite(int index) {
@@ -83,7 +130,7 @@ final class ScriptedCluster {
                 appendBatch(index, batchSource.apply(index));
             }
             scheduler.runFor(BATCH_INTERVAL_US);
-            answers.add(coordinator.getProtocol().getRankings().get(rankingName).answer());
+            answers.add(getRanking(rankingName).answer());
         }
         return answers;
     }
