@@ -46,7 +46,10 @@ public final class ClockHistory {
         /** True from the end of a process whose last batch was unconfirmed until a later process agrees with a leader. */
         boolean hasUnjudgedTimes;
 
-        /** The longest time that a site has taken to read the schedule that opens a session. */
+        /** The longest time that the latest process has taken to read the schedule that opens a session. */
+        long processResumeDelayMs;
+
+        /** The same, of all processes that ran while their clock or a coordinator's was wrong. */
         long maxResumeDelayMs;
 
         /** No event with a wrong time has a later time, given or true. */
@@ -60,24 +63,42 @@ public final class ClockHistory {
     public void recordCoordinatorError(String coordinatorId, long errorMs) {
         coordinatorErrorsMs.put(coordinatorId, errorMs);
         pastCoordinatorErrorsMs.add(errorMs);
+        siteClocks.values().forEach(this::updateMaxResumeDelay);
         lastStepUs = scheduler.getNowUs();
     }
 
     public void recordSiteError(String siteId, long errorMs) {
         getClock(siteId).errorMs = errorMs;
         getClock(siteId).pastErrorsMs.add(errorMs);
+        updateMaxResumeDelay(getClock(siteId));
         lastStepUs = scheduler.getNowUs();
     }
 
     public void recordResumeDelay(String siteId, long delayMs) {
-        getClock(siteId).maxResumeDelayMs = Math.max(getClock(siteId).maxResumeDelayMs, delayMs);
+        SiteClock clock = getClock(siteId);
+        clock.processResumeDelayMs = Math.max(clock.processResumeDelayMs, delayMs);
+        updateMaxResumeDelay(clock);
+    }
+
+    private void updateMaxResumeDelay(SiteClock clock) {
+        if (!areRightNow(clock)
+                || lastStepUs > scheduler.getNowUs() - clock.processResumeDelayMs * Scheduler.MILLISECOND_US) {
+            clock.maxResumeDelayMs = Math.max(clock.maxResumeDelayMs, clock.processResumeDelayMs);
+        }
+    }
+
+    private boolean areRightNow(SiteClock clock) {
+        return clock.errorMs == 0 && coordinatorErrorsMs.values().stream().allMatch(errorMs -> errorMs == 0);
+    }
+
+    /** Only then can a site give its events times that are too early by more than the tolerance. */
+    public boolean hasCoordinatorBeenBehind() {
+        return pastCoordinatorErrorsMs.first() < 0;
     }
 
     /** Returns whether the clocks of a site and of all coordinators have been right since {@code timeUs}. */
     public boolean areRightSince(String siteId, long timeUs) {
-        return lastStepUs < timeUs
-                && getClock(siteId).errorMs == 0
-                && coordinatorErrorsMs.values().stream().allMatch(errorMs -> errorMs == 0);
+        return lastStepUs < timeUs && areRightNow(getClock(siteId));
     }
 
     /**
@@ -108,6 +129,7 @@ public final class ClockHistory {
     }
 
     public void recordProcessStart(String siteId) {
+        getClock(siteId).processResumeDelayMs = 0;
         getClock(siteId).hasUnjudgedTimes |= getClock(siteId).lastUnconfirmedMs != Long.MIN_VALUE;
     }
 

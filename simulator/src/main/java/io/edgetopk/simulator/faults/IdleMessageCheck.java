@@ -10,6 +10,7 @@ import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * P5: the messages of one site while no site has events. Each type of message has its own limit, so that the allowance
@@ -47,8 +48,11 @@ final class IdleMessageCheck {
         needsSession = host.getSockets().stream().noneMatch(link -> link.hasBeenIntactTo(leader, SESSION_START_US));
     }
 
-    /** Runs {@code context} for the time of the observation, and returns the check of every site, which is valid until it runs further. */
-    static Runnable observeSites(SimulationContext context) {
+    /**
+     * Runs {@code context} for the time of the observation, and returns the check of every site, which is valid until it
+     * runs further. The check takes the number of resolution rounds that it allows in each tick.
+     */
+    static IntConsumer observeSites(SimulationContext context) {
         int replicaCount = context.cluster.getCoordinators().size();
         List<IdleMessageCheck> checks = context.getRunningSites().stream()
                 .map(site -> new IdleMessageCheck(
@@ -59,7 +63,7 @@ final class IdleMessageCheck {
         context.scheduler.runFor(OBSERVATION_US);
         context.setFrameListener((sender, frame) -> {});
         long maxTickCount = OBSERVATION_US / Math.min(initialTickUs, getTickUs(context)) + 1;
-        return () -> checks.forEach(check -> check.checkCounts(maxTickCount));
+        return roundsPerTick -> checks.forEach(check -> check.checkCounts(maxTickCount, roundsPerTick * maxTickCount));
     }
 
     private static long getTickUs(SimulationContext context) {
@@ -73,7 +77,7 @@ final class IdleMessageCheck {
     }
 
     /** A site that finds a link broken probes its other links, reconnects and sends a hello. If that was its link to the leader, which datagrams can outlive, it starts one session, with one report outside the ticks. */
-    private void checkCounts(long maxTickCount) {
+    private void checkCounts(long maxTickCount, long maxRoundCount) {
         List<Socket> brokenLinks = site.findBrokenLinks();
         long endedLinkCount = initialBrokenLinks.stream()
                 .filter(link -> !brokenLinks.contains(link))
@@ -83,7 +87,7 @@ final class IdleMessageCheck {
         long helloCount = countSent(Message.Hello.class);
         long sessionCount = countSent(Message.Resumed.class);
         checkCount("new sessions", sessionCount, needsSession ? 1 : 0);
-        checkCount("reports", reportCount, maxTickCount + sessionCount);
+        checkCount("reports", reportCount, maxTickCount + maxRoundCount + sessionCount);
         checkCount("probes", probeCount, 1 + endedLinkCount * (replicaCount - 1));
         checkCount("hellos", helloCount, endedLinkCount + initialMissingLinkCount);
         checkCount(
@@ -91,7 +95,7 @@ final class IdleMessageCheck {
         checkCount(
                 "received messages",
                 host.getReceived().getMessageCount() - initialReceivedCount,
-                MAX_RECEIVED_COUNT + sessionCount * MAX_RECEIVED_COUNT_PER_SESSION);
+                MAX_RECEIVED_COUNT + maxRoundCount + sessionCount * MAX_RECEIVED_COUNT_PER_SESSION);
     }
 
     private long countSent(Class<? extends Message> type) {

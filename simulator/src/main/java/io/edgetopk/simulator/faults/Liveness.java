@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,18 +25,27 @@ import java.util.stream.Stream;
 /**
  * Checks that take time: each runs the simulation until a condition holds, or while one must.
  *
- * <p>Progress is not promised while the leader's limit on tracked entries is too low for every key of every ranking at every site. The
- * answer must then either make progress or name that limit, and no deadline but the longest applies.
+ * <p>Progress is not promised while the leader's limit on tracked entries is too low for every key of every ranking at every site. Each
+ * ranking must then either name that limit, or meet its deadline with the time for more rounds.
  */
 final class Liveness {
     /** Covers a user timeout on a silently dropped link, a session timeout, and the reconnection after each. */
     static final long RECOVERY_TIMEOUT_US = 30 * SECOND_US;
+
+    /** For a cluster whose running sites all have their sessions: the next tick, the rounds of a proof, and a tick in reserve. */
+    private static final long PROGRESS_TIMEOUT_US = 5 * SECOND_US;
+
+    /** Near the limit, a proof can wait for two more ticks in which the sites replace their keys. */
+    private static final long LOW_LIMIT_DELAY_US = 3 * SECOND_US;
 
     /** A view changes its scope at 2 s, with a log entry that can follow one in flight. Reads wait for that entry. */
     private static final long SCOPE_CHANGE_US = 60 * MILLISECOND_US;
 
     /** Two retransmission timeouts, the test of the connection, its replacement, and a new session's first report. */
     private static final long LOST_BULK_FRAME_TIMEOUT_US = 4 * SECOND_US;
+
+    /** The length of a tick leaves time for this many. */
+    private static final int MAX_ROUNDS_PER_TICK = 2;
 
     static final long OBSERVATION_US = 6 * SECOND_US;
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
@@ -80,12 +90,21 @@ final class Liveness {
     void waitUntilEverythingIsCounted() {
         List<SimulatedSite> sites = context.getRunningSites();
         waitUntil(
-                "an answer with every acknowledged event",
+                "the acknowledgement of every batch",
                 RECOVERY_TIMEOUT_US,
-                () -> sites.stream().noneMatch(SimulatedSite::hasPendingBatches)
-                        && holdsForAll(
-                                ranking -> findOmission(ranking, getProgressingAnswer(ranking), sites, Long.MAX_VALUE)
-                                        .isEmpty()));
+                () -> sites.stream().noneMatch(SimulatedSite::hasPendingBatches));
+        waitUntil(
+                "an answer with every acknowledged event",
+                getProgressTimeoutUs(),
+                () -> holdsForAll(ranking -> findOmission(ranking, getProgressingAnswer(ranking), sites, Long.MAX_VALUE)
+                        .isEmpty()));
+    }
+
+    /** A link that has died unnoticed is a fault that has not ended. */
+    long getProgressTimeoutUs() {
+        boolean areLinksIntact = context.getRunningSites().stream()
+                .allMatch(site -> site.findBrokenLinks().isEmpty());
+        return areLinksIntact ? PROGRESS_TIMEOUT_US : RECOVERY_TIMEOUT_US;
     }
 
     /**
@@ -97,7 +116,7 @@ final class Liveness {
     }
 
     void checkFreshness(List<SimulatedSite> sites, Supplier<List<RankingInvariants>> rankings) {
-        for (long elapsedUs = 0; elapsedUs < OBSERVATION_US && !hasLowLimit(); elapsedUs += POLL_INTERVAL_US) {
+        for (long elapsedUs = 0; elapsedUs < OBSERVATION_US; elapsedUs += POLL_INTERVAL_US) {
             context.scheduler.runFor(POLL_INTERVAL_US);
             for (RankingInvariants ranking : rankings.get()) {
                 Optional<Answer> answer = sites.equals(context.getRunningSites())
@@ -107,7 +126,7 @@ final class Liveness {
                 long boundUs = getFreshnessBoundUs(sites);
                 Optional<String> omission = findOmission(ranking, answer, sites, nowUs - boundUs)
                         .or(() -> findOmissionInCurrentView(ranking, sites));
-                if (omission.isPresent()) {
+                if (omission.isPresent() && !isAtLimit(ranking, answer)) {
                     throw new PromiseViolation(
                             "P4 delay: " + omission.get() + ", acknowledged over " + boundUs / SECOND_US + " s ago: "
                                     + ranking.getWindow() + " " + answer.map(SimulationContext::summarize));
@@ -119,21 +138,22 @@ final class Liveness {
     /**
      * P5: once no count has changed for {@code settlingUs}, each site sends little more than its keepalive. After a clock
      * step, events can leave a window later than they should. The observation is then repeated, until none does.
-     * The same applies while the borders still fall at a low limit, where a site has room for few new keys in a tick.
+     * While the borders still fall at a low limit, where a site has room for few new keys in a tick, an observation allows
+     * for the rounds, and is repeated too.
      */
     void checkSilence(long settlingUs) {
-        long total;
-        long borderSum;
-        Runnable check;
-        do {
-            total = sumWindowTotals();
+        boolean isSettled = false;
+        while (!isSettled) {
+            long total = sumWindowTotals();
             context.scheduler.runFor(settlingUs);
-            borderSum = sumRaisedBorders();
-            check = IdleMessageCheck.observeSites(context);
-        } while ((context.features.contains(Feature.CLOCK_STEP) && sumWindowTotals() < total)
-                || (hasLowLimit() && sumRaisedBorders() < borderSum));
+            long borderSum = sumRaisedBorders();
+            IntConsumer check = IdleMessageCheck.observeSites(context);
+            if (!context.features.contains(Feature.CLOCK_STEP) || sumWindowTotals() >= total) {
+                isSettled = !hasLowLimit() || sumRaisedBorders() >= borderSum;
+                check.accept(isSettled ? 0 : MAX_ROUNDS_PER_TICK);
+            }
+        }
         context.features.add(Feature.SILENCE);
-        check.run();
     }
 
     /**
@@ -144,7 +164,11 @@ final class Liveness {
         long lossTimeUs = context.scheduler.getNowUs() - LOST_BULK_FRAME_TIMEOUT_US;
         boolean isRepairing =
                 sites.stream().anyMatch(site -> site.getNode().getHost().hasLostBulkFrameSince(lossTimeUs));
-        return AnswerChecker.FRESHNESS_BOUND_US + (isRepairing ? LOST_BULK_FRAME_TIMEOUT_US : 0);
+        return AnswerChecker.FRESHNESS_BOUND_US + (isRepairing ? LOST_BULK_FRAME_TIMEOUT_US : 0) + getLowLimitDelayUs();
+    }
+
+    private long getLowLimitDelayUs() {
+        return hasLowLimit() ? LOW_LIMIT_DELAY_US : 0;
     }
 
     private long sumWindowTotals() {
@@ -180,7 +204,7 @@ final class Liveness {
 
     void waitUntil(String expectation, long timeoutUs, BooleanSupplier condition) {
         for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
-            if (elapsedUs >= Math.max(timeoutUs, hasLowLimit() ? RECOVERY_TIMEOUT_US : 0)) {
+            if (elapsedUs >= timeoutUs + getLowLimitDelayUs()) {
                 throw new PromiseViolation(
                         "liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US + " ms: "
                                 + context.checker.getLiveRankings().stream()
@@ -226,15 +250,25 @@ final class Liveness {
                 .toList();
     }
 
-    /** A ranking at the limit is exempt. One that was never proved has no answer in which to name the limit. */
     private boolean holdsForAll(Predicate<RankingInvariants> condition) {
         return context.checker.getLiveRankings().stream()
-                .allMatch(ranking -> condition.test(ranking)
-                        || (hasLowLimit()
-                                && ranking.getLatest()
-                                        .filter(answer -> ranking.hasAnswer())
-                                        .map(answer -> answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT)
-                                        .orElse(true)));
+                .allMatch(ranking -> condition.test(ranking) || isAtLimit(ranking, Optional.empty()));
+    }
+
+    /**
+     * A ranking that was never proved has no answer in which to name the limit. If the limit blocks the ranking over
+     * reachable sites, that can name the lost ones, as {@code KnownLateAnswersTest} shows.
+     */
+    private boolean isAtLimit(RankingInvariants ranking, Optional<Answer> checkedAnswer) {
+        return hasLowLimit()
+                && (!ranking.hasAnswer()
+                        || isBlockedFor(ranking.getLatest(), Answer.BlockedReason.STATE_LIMIT)
+                        || isBlockedFor(checkedAnswer, Answer.BlockedReason.STATE_LIMIT)
+                        || isBlockedFor(checkedAnswer, Answer.BlockedReason.UNREACHABLE_SITES));
+    }
+
+    private static boolean isBlockedFor(Optional<Answer> answer, Answer.BlockedReason reason) {
+        return answer.filter(present -> present.blockedReason() == reason).isPresent();
     }
 
     boolean hasLowLimit() {

@@ -308,7 +308,7 @@ public final class Simulation {
     }
 
     private void checkRecoveryAfterRemoval(String cause) {
-        liveness.waitUntilLive(cause, Liveness.RECOVERY_TIMEOUT_US);
+        liveness.waitUntilLive(cause, liveness.getProgressTimeoutUs());
         context.scheduler.runFor(SETTLING_US);
         liveness.checkFreshness(context.getRunningSites());
     }

@@ -27,7 +27,9 @@ final class SiteMerge {
         sourceCatalog = source.getCatalog();
         source.remove();
         context.clocks.recordRemoval(source.getId());
-        source.expectedLog.excusePlausibleTimes();
+        if (context.clocks.hasCoordinatorBeenBehind()) {
+            source.expectedLog.excusePlausibleTimes(); // The known issue merge-hides-times-of-a-slow-clock.
+        }
         sourceDisk = source.copyDisk();
     }
 
@@ -41,8 +43,22 @@ final class SiteMerge {
         return !sourceCatalog.containsId(ranking.getId()) || ranking.isMerged(source.getId()) || isImpossible(ranking);
     }
 
+    /** Returns whether the source's last certificate may block {@code ranking}, because it stays in the sum. */
+    boolean mayBlock(RankingInvariants ranking) {
+        return isImpossible(ranking)
+                && context.checker.getRankings().values().stream()
+                        .filter(status -> status.id() == ranking.getId())
+                        .anyMatch(status -> mayCountSourceSeparately(status.prefixAnswer()));
+    }
+
+    private boolean mayCountSourceSeparately(@Nullable Answer answer) {
+        return answer == null
+                || answer.sites().stream()
+                        .anyMatch(site -> site.id().equals(source.getId()) && site.mergedInto() == null);
+    }
+
     /** A ranking needs both sites' labels. A window that two wrong clocks have moved ahead waits for the receiver's. */
-    boolean isImpossible(RankingInvariants ranking) {
+    private boolean isImpossible(RankingInvariants ranking) {
         return ranking.hasLackedLabels(source.getId())
                 || ranking.hasLackedLabels(receiver.getId())
                 || ranking.startsAhead(source.getId());

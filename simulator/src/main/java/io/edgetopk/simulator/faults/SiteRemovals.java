@@ -50,7 +50,7 @@ final class SiteRemovals {
     }
 
     boolean hasUnmergeableSite(RankingInvariants ranking) {
-        return merges.stream().anyMatch(merge -> merge.isImpossible(ranking));
+        return merges.stream().anyMatch(merge -> merge.mayBlock(ranking));
     }
 
     boolean areMergesComplete(RankingInvariants ranking) {

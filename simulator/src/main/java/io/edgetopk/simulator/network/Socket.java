@@ -54,6 +54,7 @@ public final class Socket {
     private long lastReceivedUs;
     private int unansweredKeepaliveCount;
     private int keepalivesToLose;
+    private long streamDelayUs;
     private long unacknowledgedSinceUs = NOT_WAITING;
 
     /** Creates both ends of a connection. */
@@ -139,7 +140,7 @@ public final class Socket {
         if (lossDelayUs > USER_TIMEOUT_US) {
             scheduler.scheduleAt(arrivalUs + USER_TIMEOUT_US, this::abort);
         }
-        enqueue(arrivalUs + lossDelayUs, () -> peer.receive(frame));
+        enqueue(arrivalUs + lossDelayUs + streamDelayUs, () -> peer.receive(frame));
     }
 
     /** Closes the connection after the frames already sent. */
@@ -168,6 +169,11 @@ public final class Socket {
     public void dropWithAddressChange() {
         dropSilently();
         (isClient ? route.source() : route.destination()).changeAddress();
+    }
+
+    /** Adds {@code delayUs} to the later frames of this end, as a send queue does. Datagrams overtake them. */
+    public void setStreamDelayUs(long delayUs) {
+        streamDelayUs = delayUs;
     }
 
     /** Loses the next {@code count} keepalives of this end. */

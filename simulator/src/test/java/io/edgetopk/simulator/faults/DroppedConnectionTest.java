@@ -8,8 +8,6 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.simulator.network.Socket;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,13 +56,7 @@ final class DroppedConnectionTest {
 
     /** Returns keys whose report exceeds a datagram, and is within the routine lane's 150 ms of the link. */
     private List<KeyCount> createNewKeys() {
-        List<KeyCount> events = new ArrayList<>();
-        for (int index = 0; index < 20; index++) {
-            byte[] bytes = new byte[64];
-            random.nextBytes(bytes);
-            events.add(new KeyCount(Key.of(Base64.getEncoder().encodeToString(bytes)), 1));
-        }
-        return events;
+        return ScriptedCluster.createLongKeys(random, 20);
     }
 
     private static void assertAllLive(List<Answer> answers) {

@@ -3,6 +3,7 @@ package io.edgetopk.simulator.faults;
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
@@ -24,8 +25,13 @@ import io.edgetopk.site.storage.StoreSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -42,6 +48,11 @@ final class ScriptedCluster {
     private final StoreFactory storeFactory;
     private final List<SiteStore> stores = new ArrayList<>();
     private final List<MemoryDisk> disks = new ArrayList<>();
+
+    /** For each site, by the watermark of a batch. */
+    private final List<NavigableMap<Long, Long>> saveTimesUs = new ArrayList<>();
+
+    private long commitLatencyUs = 10 * MILLISECOND_US;
 
     /** {@code seed} selects only the ids, the clocks' origins and the time of the election. */
     ScriptedCluster(long seed, int siteCount, int roundTripMs, int k) throws IOException {
@@ -65,7 +76,7 @@ final class ScriptedCluster {
             throws IOException {
         this.storeFactory = storeFactory;
         random = new SplittableRandom(seed);
-        cluster = new Cluster(scheduler, random, () -> 10 * MILLISECOND_US, observerFactory.apply(scheduler));
+        cluster = new Cluster(scheduler, random, () -> commitLatencyUs, observerFactory.apply(scheduler));
         coordinator = cluster.addCoordinator("c1");
         coordinator.start(settings);
         cluster.initialize(List.of());
@@ -73,6 +84,7 @@ final class ScriptedCluster {
             SiteNode node = cluster.addSite(
                     "s" + index, new LinkProfile(roundTripMs * MILLISECOND_US / 2, 0, LINK_BYTES_PER_SECOND, 0));
             disks.add(new MemoryDisk());
+            saveTimesUs.add(new TreeMap<>());
             stores.add(startSite(node, disks.get(index)));
         }
         scheduler.runFor(2 * SECOND_US);
@@ -95,6 +107,10 @@ final class ScriptedCluster {
         getSite(siteIndex).kill(/* powerLoss= */ false);
         disks.set(siteIndex, disk);
         stores.set(siteIndex, startSite(getSite(siteIndex), disk));
+    }
+
+    void setCommitLatencyUs(long commitLatencyUs) {
+        this.commitLatencyUs = commitLatencyUs;
     }
 
     void runFor(long durationUs) {
@@ -126,13 +142,29 @@ final class ScriptedCluster {
     List<Answer> runTraffic(String rankingName, long durationUs, IntFunction<List<KeyCount>> batchSource) {
         List<Answer> answers = new ArrayList<>();
         for (long elapsedUs = 0; elapsedUs < durationUs; elapsedUs += BATCH_INTERVAL_US) {
-            for (int index = 0; index < stores.size(); index++) {
-                appendBatch(index, batchSource.apply(index));
-            }
-            scheduler.runFor(BATCH_INTERVAL_US);
-            answers.add(getRanking(rankingName).answer());
+            answers.add(runStep(rankingName, batchSource));
         }
         return answers;
+    }
+
+    /** Runs one interval of {@link #runTraffic}. */
+    Answer runStep(String rankingName, IntFunction<List<KeyCount>> batchSource) {
+        for (int index = 0; index < stores.size(); index++) {
+            appendBatch(index, batchSource.apply(index));
+        }
+        scheduler.runFor(BATCH_INTERVAL_US);
+        return getRanking(rankingName).answer();
+    }
+
+    /** Returns one event for each of {@code keyCount} new keys, which each take at least 64 bytes in a report. */
+    static List<KeyCount> createLongKeys(Random keyRandom, int keyCount) {
+        List<KeyCount> events = new ArrayList<>();
+        for (int index = 0; index < keyCount; index++) {
+            byte[] bytes = new byte[64];
+            keyRandom.nextBytes(bytes);
+            events.add(new KeyCount(Key.of(Base64.getEncoder().encodeToString(bytes)), 1));
+        }
+        return events;
     }
 
     void appendBatch(int siteIndex, List<KeyCount> events) {
@@ -155,5 +187,16 @@ final class ScriptedCluster {
         store.write();
         store.sync();
         store.apply();
+        saveTimesUs.get(siteIndex).putIfAbsent(store.getWatermark(), getNowUs());
+    }
+
+    /** Returns the age of the oldest event of a site that {@code answer} omits, or 0. The log must not have been restored. */
+    long getDelayUs(Answer answer, int siteIndex) {
+        long watermark = answer.sites().stream()
+                .filter(site -> site.id().equals(getSite(siteIndex).getId()))
+                .mapToLong(Answer.Site::watermark)
+                .sum();
+        Map.Entry<Long, Long> omitted = saveTimesUs.get(siteIndex).higherEntry(watermark);
+        return omitted == null ? 0 : getNowUs() - omitted.getValue();
     }
 }
