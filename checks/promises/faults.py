@@ -180,10 +180,14 @@ class Faults:
         time.sleep(4.0)
         if answer := self.cluster.get_answer():
             self.report_violation("rebuild", f"an answer before {site.id} has reported: {answer['sites']}")
+        self.reset_emptied_site(site, [] if is_connected else [site])
+
+    def reset_emptied_site(self, site: Node, stopped_nodes: list[Node]) -> None:
+        """Resets `site`, starts `stopped_nodes`, and resumes the site's producers in its new generation."""
+        producers = self.get_producers(site)
         reset_time = time.monotonic()
         self.cluster.run_admin_command(f"sites/{site.id}/reset")
-        if not is_connected:
-            self.cluster.start_nodes([site])
+        self.cluster.start_nodes(stopped_nodes)
         self.wait_for_state(site, "active")
         generation = self.cluster.get_site_entry(site)["generation"]
         if generation <= producers[0].generation:

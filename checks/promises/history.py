@@ -138,6 +138,7 @@ class History:
     ranking_reads: list[Read] = field(default_factory=list)
     merged_sites: set[str] = field(default_factory=set)  # Both ends of each merge.
     retired_sites: set[str] = field(default_factory=set)  # The source of each merge.
+    unmerged_retirements: list[Interval] = field(default_factory=list)  # Named by a site that a period then need not await.
     site_outages: list[Interval] = field(default_factory=list)  # Named by the only node that is down.
     replica_isolations: list[Interval] = field(default_factory=list)  # Named by a node that reaches no other replica.
     unsynced_file_count: int = 0  # Files that lost writes in a power loss.

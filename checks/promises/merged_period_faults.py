@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from api import call_node
-from cluster import LAUNCHER, wait_until
+from cluster import LAUNCHER, Node, wait_until
 from faults import drain_producers
 from period_faults import PeriodFaults
 
@@ -28,14 +28,8 @@ class MergedPeriodFaults(PeriodFaults):
         stopped, merged, receiver = self.random.sample(self.cluster.sites, 3)
         self.cluster.kill_nodes([stopped])
         time.sleep(self.random.uniform(3.0, 12.0))
-        drain_producers(self.get_producers(merged))
-        self.cluster.kill_nodes([merged])
-        self.cluster.sites.remove(merged)
-        self.history.merged_sites |= {merged.id, receiver.id}
-        self.history.retired_sites.add(merged.id)
-        with open(self.cluster.directory / "merge.log", "ab") as log:
-            command = [str(LAUNCHER), "merge", "--url", receiver.url, str(merged.data_directory)]
-            subprocess.run(command, stdout=log, stderr=log, check=True, timeout=120)
+        self.remove_site(merged, receiver)
+        self.merge_directory(merged, receiver)
         if target == "rebuild":
             self.cluster.sites.sort(key=lambda site: site is stopped)  # The first site states the cluster's id.
             self.rebuild_coordinators()
@@ -44,3 +38,15 @@ class MergedPeriodFaults(PeriodFaults):
         status, reply = call_node(self.cluster.find_leader().url, f"/v1/admin/sites/{merged.id}/reset", b"", {}, "POST")
         if status == 200:
             self.report_violation("generation", f"the reset of merged site {merged.id} succeeded: {reply!r}")
+
+    def remove_site(self, merged: Node, receiver: Node) -> None:
+        drain_producers(self.get_producers(merged))
+        self.cluster.kill_nodes([merged])
+        self.cluster.sites.remove(merged)
+        self.history.merged_sites |= {merged.id, receiver.id}
+        self.history.retired_sites.add(merged.id)
+
+    def merge_directory(self, merged: Node, receiver: Node) -> None:
+        with open(self.cluster.directory / "merge.log", "ab") as log:
+            command = [str(LAUNCHER), "merge", "--url", receiver.url, str(merged.data_directory)]
+            subprocess.run(command, stdout=log, stderr=log, check=True, timeout=120)

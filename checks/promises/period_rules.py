@@ -24,8 +24,10 @@ def check_final_content(history: History, logs: Logs, lifetime: RankingLifetime,
             "period-final",
             f"final {grace_end_time - read.end_time:.2f} s before the grace ends, awaits {answer['awaited_sites']}",
         )
-    if [site["id"] for site in get_counted_sites(answer)] != history.sites:
-        yield Finding("safety", "site-list", str(answer["sites"]))
+    retired = {r.name for r in history.unmerged_retirements if lifetime.creation.start_time <= r.start_time <= read.end_time}
+    excluded = retired & set(answer.get("excluded_sites", []))
+    if [site["id"] for site in get_counted_sites(answer)] != [site for site in history.sites if site not in excluded]:
+        yield Finding("safety", "site-list", f"{answer['sites']}, excluded {answer.get('excluded_sites')}")
     counter, counts = WindowCounter(lifetime.definition, logs), Counter[bytes]()
     for site in get_counted_sites(answer):
         log = logs[site["id"], site["generation"]]

@@ -205,6 +205,15 @@ def exclude_healthy_sites(history: History) -> None:
     history.reads.append(dataclasses.replace(get_last_poll(history), resource="current", answer=view))
 
 
+def exclude_returned_site_during_outage(history: History) -> None:
+    """The first site has reported since its outage, so the view must have it while the second one is down."""
+    exclude_healthy_sites(history)
+    read = history.reads[-1]
+    read.answer = (read.answer or {}) | {"excluded_sites": history.sites[:1]}
+    history.intervals = [Interval("kill site", 0.0, read.end_time)]
+    history.site_outages = [Interval(history.sites[0], 0.0, 0.0), Interval(history.sites[1], read.start_time, read.end_time)]
+
+
 def omit_exited_key(history: History) -> None:
     read, view = get_answered_reads(history, "current")[-1]
     keys = {row["key"] for row in view["ranking"]} | {"/exited"}
@@ -217,6 +226,7 @@ def add_lagging_sender(history: History) -> None:
 
 PLANTED_VIEW_ERRORS: list[PlantedError] = [
     (exclude_healthy_sites, "view-freshness"),
+    (exclude_returned_site_during_outage, "view-freshness"),
     (omit_exited_key, "changes"),
     (add_lagging_sender, "lagging-senders"),
 ]

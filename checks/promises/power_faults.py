@@ -16,6 +16,8 @@ LOG_PATTERN = "*/log[-_]*"
 SPILL_PATTERN = "*.tmp"
 SNAPSHOT_PATTERN = "*/snapshot*"
 
+SYNC_TIMEOUT_SECONDS = 90.0  # A replica takes its snapshot up to 30 s after a deletion.
+
 
 class PowerFaults(PartitionFaults):
     def wrap_commands(self) -> None:
@@ -37,7 +39,7 @@ class PowerFaults(PartitionFaults):
         faults["power losses during the sites' spills and snapshots"] = self.interrupt_site_snapshots
         faults["power loss during the replicas' snapshots"] = self.interrupt_replica_snapshots
         faults["power losses during the replicas' segment changes"] = self.interrupt_segment_changes
-        faults["power loss while an empty follower catches up"] = partial(self.interrupt_restore, "follower", SNAPSHOT_PATTERN, 6)
+        faults["power loss while an empty follower catches up"] = self.interrupt_snapshot_installation
         if self.cluster.mirrors:
             faults["power loss while an empty site is restored"] = partial(self.interrupt_restore, "site", "*", 24)
         faults["kill everything, power losses at random times"] = self.interrupt_recovery_at_random_times
@@ -49,9 +51,9 @@ class PowerFaults(PartitionFaults):
             self.states[node.id].hold_syncs(pattern, self.random.randint(0, max_completed_count))
 
     def wait_for_held_syncs(self, nodes: list[Node]) -> None:
-        """A timeout is no failure: a held sync can keep other nodes from writing, and a leader may have no snapshot to send."""
+        """Requires one held sync. That can keep the other nodes from writing, so they need not have one."""
+        wait_until(lambda: any(self.states[node.id].has_held_sync() for node in nodes), "a held sync", SYNC_TIMEOUT_SECONDS)
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: any(self.states[node.id].has_held_sync() for node in nodes), "a held sync", 30.0)
             wait_until(lambda: all(self.states[node.id].has_held_sync() for node in nodes), "held syncs", 1.5)
 
     def hold_log_syncs(self, nodes: list[Node]) -> None:
@@ -130,11 +132,22 @@ class PowerFaults(PartitionFaults):
     def interrupt_segment_changes(self) -> None:
         """The first entry of a term closes the open segment, and starts a new one."""
         nodes = self.cluster.coordinators
-        for _ in range(2):
+        for _ in range(4):
             self.cluster.find_leader().pause_process()
-            self.hold_syncs(nodes, LOG_PATTERN, 3)
+            self.hold_syncs(nodes, LOG_PATTERN, 4)
             self.wait_for_held_syncs(self.cluster.get_responsive_coordinators())
             self.cycle_power(nodes, True)
+
+    def interrupt_snapshot_installation(self) -> None:
+        """The leader sends a snapshot only once it has purged the start of its log."""
+
+        def has_first_segment(node: Node) -> bool:
+            names = [path.name for path in node.data_directory.glob("raft/*/current/log_*")]
+            return not names or any(name == "log_inprogress_0" or name.startswith("log_0-") for name in names)
+
+        self.delete_ranking(self.create_ranking("changing", self.definitions["recent"], is_undisturbed=False))
+        wait_until(lambda: not any(map(has_first_segment, self.cluster.coordinators)), "purged Raft logs", SYNC_TIMEOUT_SECONDS)
+        self.interrupt_restore("follower", SNAPSHOT_PATTERN, 6)
 
     def interrupt_restore(self, target: str, pattern: str, max_completed_count: int) -> None:
         [node] = nodes = self.select_nodes(target)

@@ -12,6 +12,7 @@ from burst_faults import BurstFaults, LeaderRateFaults, StateLimitFaults
 from clients import Clients
 from clock_faults import ClockFaults
 from cluster import Cluster, wait_until
+from combined_period_faults import CombinedPeriodFaults
 from faults import Faults, drain_producers
 from flood_faults import FloodFaults
 from full_disk_faults import FullDiskFaults
@@ -67,6 +68,7 @@ SCENARIOS = [
     Scenario("mirrored-power", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=PowerFaults),
     Scenario("full-disks", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=FullDiskFaults),
     Scenario("merged-periods", workloads.generate_light_churn, 4, 30, fault_type=MergedPeriodFaults),
+    Scenario("combined-periods", workloads.generate_light_churn, 4, 30, fault_type=CombinedPeriodFaults),
 ]
 
 

@@ -1,9 +1,9 @@
 """Checks the current view's delay and change stream, and `lagging_senders`. Its content is checked like any answer's."""
 
-from history import Finding, History, Read
+from history import Finding, History, Interval, Read
 from label_rules import is_member_during
 from ranking_rules import find_lifetimes
-from rules import FRESHNESS_SECONDS, Findings, Logs, describe_time, get_answered_reads, is_in_healthy_interval
+from rules import FRESHNESS_SECONDS, Findings, Logs, describe_time, get_answered_reads, get_counted_sites, is_in_healthy_interval
 
 
 def list_expected_sites(history: History, read: Read) -> set[str]:
@@ -17,11 +17,32 @@ def list_expected_sites(history: History, read: Read) -> set[str]:
     return sites - lost_sites - history.retired_sites
 
 
+def list_reconnections(history: History, reads: list[Read]) -> list[Interval]:
+    """Returns the time from the end of each outage until `reads` show that site's next report, or a healthy interval begins."""
+
+    def has_report(read: Read, site_id: str) -> bool:
+        return any(site["id"] == site_id and not site["stale"] for site in get_counted_sites(read.answer or {"sites": []}))
+
+    def find_end_time(outage: Interval) -> float:
+        report_times = (read.end_time for read in reads if read.start_time >= outage.end_time and has_report(read, outage.name))
+        healthy_times = (i.start_time for i in history.intervals if i.name == "healthy" and i.end_time >= outage.end_time)
+        return min([*report_times, *healthy_times], default=float("inf"))
+
+    return [Interval(outage.name, outage.end_time, find_end_time(outage)) for outage in history.site_outages]
+
+
 def check_view_delays(history: History, logs: Logs) -> Findings:
-    for read in [*history.reads, *history.ranking_reads]:
-        if read.resource == "current" and read.answer:
+    """A site that has not reported since its own outage is not yet reachable, so it is exempt while another one is down."""
+    reads = [read for read in [*history.reads, *history.ranking_reads] if read.resource == "current"]
+    reconnections = {
+        name: list_reconnections(history, [read for read in reads if read.ranking == name])
+        for name in {read.ranking for read in reads}
+    }
+    for read in reads:
+        if read.answer:
+            reconnecting = {i.name for i in reconnections[read.ranking] if i.start_time <= read.start_time < i.end_time}
             sites = {site["id"]: site for site in read.answer["sites"] if site["id"] not in read.answer["excluded_sites"]}
-            for site_id in list_expected_sites(history, read):
+            for site_id in list_expected_sites(history, read) - reconnecting:
                 site = sites.get(site_id)
                 age = (
                     logs[site_id, site["generation"]].get_omission_age(site["watermark"], read.start_time)
