@@ -80,6 +80,13 @@ class MembershipTest {
         group.healPartitions();
 
         awaitMembership(members);
+        CommitResult result = change.handle((reply, failure) -> reply).get();
+        if (result == null) { // The outcome is unknown, so the operator repeats the request.
+            result = TestGroup.retryUntilSuccess(() -> group.getReplica("a")
+                    .setMembers(group.getAddresses(members))
+                    .get());
+        }
+        assertThat(result.refusal()).isNull();
         assertThat(group.readValues("b")).containsExactly("value");
         assertThat(group.getStateMachine("b").fatalErrors).isEmpty();
     }
