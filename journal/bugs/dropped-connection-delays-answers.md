@@ -10,4 +10,6 @@
 - **Rejected:** probing TCP more often. It costs 128 bytes a probe, and a frame can still follow the drop directly.
 - **Cost:** 3 bytes a fragment, and a new message in wire version 4.
 - **Not fixed:** a bulk frame still needs TCP, and waits for the test and the replacement. The simulator allows it 6 s, instead of 9 s.
+  In a scripted cluster the delay was 2.8, 3.3 and 4.6 s at round trips of 20, 80 and 290 ms, and at most 1.8 s without the drop. Staying within 2 s would take
+  congestion control for datagrams, or a TCP probe in every tick. `KnownLateAnswersTest` has the expected failure.
 - **Tests:** `DroppedConnectionTest`, `LinkTest.droppedLinkWithDatagramsStaysOpenUntilItsReplacementIsConnected`.

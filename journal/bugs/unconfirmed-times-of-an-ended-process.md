@@ -8,5 +8,5 @@
 - **Rejected:** using the leader's time until the clocks agree. That leaves the same error unflagged when the leader's clock is the wrong one.
 - **Cost:** after such a restart the site is stale in a window while its start lies between the last confirmed batch and the restart, also if the times were right.
 - **Not fixed:** errors of up to 2 s, and equal errors of both clocks, cannot be observed: no node has a third clock, and a cluster whose clocks are all
-  25 s ahead sends the same messages as a correct one 25 s later (`operator/equally-wrong-clocks-are-unflagged`). A merge of a log with unconfirmed times that were behind marks only the given times.
+  25 s ahead sends the same messages as a correct one 25 s later (`operator/equally-wrong-clocks-are-unflagged`). A merge of such a log has [its own entry](merge-hides-times-of-a-slow-clock.md).
 - **Tests:** `WindowTest.uncheckedTimesOfAnEarlierProcessCountAsWrong`. The simulator requires the flag after a restart.

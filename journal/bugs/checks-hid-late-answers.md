@@ -1,0 +1,36 @@
+# Checks that were weaker than the promises
+
+**Found by** a model that compared each check with its promise. Another then removed each allowance, to see what it hid.
+
+| Check | It allowed | Now |
+|---|---|---|
+| The simulator at a low entry limit | No check of the 2 s, and 30 s for every deadline | Each deadline with 3 s more, unless the answer names the limit or a lost site |
+| After a merge or a reset, and when the events end | 30 s | 5 s while all links are intact. The longest in 500 seeds was 1.95 s |
+| A site that cannot be merged | The reachable ranking, also if that site was never in the sum | Only while the prefix counts it separately |
+| Times of a merged log | Any error below a minute, or backwards | Only after a coordinator's clock has been behind, which is [a bug](merge-hides-times-of-a-slow-clock.md) |
+| A late schedule | The site's longest delay of the run | That of its processes that ran while a clock was wrong |
+| Idle messages while the borders fall | Any number | Two rounds a tick |
+| A bulk report that is aged from a later tick | No test caught this planted bug | `StaleFlagTest` does: the flag comes after 2.4 s |
+| Power losses | A fault that held no sync | That fails the run. The leader's log is purged before a follower is emptied, and the segment change has four losses again |
+| `joiningReplicaSurvivesASilentLeaderAfterItsSnapshot` | Any outcome of the request | It, or its repetition after an unknown outcome, must succeed |
+| `view-freshness` | It was too strict: it required a site that had not reported since its own outage | That site is exempt until its first report. A planted error shows that the exemption ends |
+
+## The strict form at a low limit
+
+Without the 3 s, 2 of about 130 runs with a low limit failed, and one more with only clock steps and merges.
+
+| Runs | Symptom | Result |
+|---|---|---|
+| Two | Just over 2 s, within seconds of `state_limit` | The 3 s. They have no expected failure of their own: 72 scripted runs of flat and tied keys stayed within 1.9 s |
+| One | While a site was lost, the ranking over the others stayed `blocked` with `unreachable_sites` | Not fixed: the order depends on the lost site's dormant keys. Scripted, it lasts for over 15 s. `KnownLateAnswersTest` |
+
+*Wrong guess:* the first 300 seeds had no such failure, which suggested that the 2 s hold whenever the limit is not named.
+
+## Left as they were
+
+| Allowance | Reason |
+|---|---|
+| 34 s after the random faults | Sites are not yet reachable then, and the operator acts every 4 s. The longest in 500 seeds was 9.75 s |
+| Dead idle links in a failover, a site that reaches only followers, a bulk frame on a dropped connection, 60 ms for the current view | Each is a known issue with an expected failure |
+| 42.5 s to leave a relay; 1.5 s for a new ranking in `several-rankings.txt`; the waits of `FileDiskTest` and of the scenario `clocks` | No promise is shorter |
+| The exemption of a merge whose window is ahead can expire during a check | No seed has shown that |
