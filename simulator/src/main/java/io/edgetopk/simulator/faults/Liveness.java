@@ -51,6 +51,7 @@ final class Liveness {
     private static final long POLL_INTERVAL_US = 50 * MILLISECOND_US;
 
     private final SimulationContext context;
+    private long lowLimitEndUs;
 
     Liveness(SimulationContext context) {
         this.context = context;
@@ -168,7 +169,15 @@ final class Liveness {
     }
 
     private long getLowLimitDelayUs() {
-        return hasLowLimit() ? LOW_LIMIT_DELAY_US : 0;
+        return hasRecentLowLimit() ? LOW_LIMIT_DELAY_US : 0;
+    }
+
+    /** The deletion of a ranking can make the limit sufficient at once, but the others get its share only with their next plans. */
+    private boolean hasRecentLowLimit() {
+        if (hasLowLimit()) {
+            lowLimitEndUs = context.scheduler.getNowUs() + PROGRESS_TIMEOUT_US;
+        }
+        return context.scheduler.getNowUs() < lowLimitEndUs;
     }
 
     private long sumWindowTotals() {
@@ -260,7 +269,7 @@ final class Liveness {
      * reachable sites, that can name the lost ones, as {@code KnownLateAnswersTest} shows.
      */
     private boolean isAtLimit(RankingInvariants ranking, Optional<Answer> checkedAnswer) {
-        return hasLowLimit()
+        return hasRecentLowLimit()
                 && (!ranking.hasAnswer()
                         || isBlockedFor(ranking.getLatest(), Answer.BlockedReason.STATE_LIMIT)
                         || isBlockedFor(checkedAnswer, Answer.BlockedReason.STATE_LIMIT)
