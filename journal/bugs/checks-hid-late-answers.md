@@ -26,6 +26,14 @@ Without the 3 s, 2 of about 130 runs with a low limit failed, and one more with 
 
 *Wrong guess:* the first 300 seeds had no such failure, which suggested that the 2 s hold whenever the limit is not named.
 
+With the 3 s, 1,001 runs with a small limit and no combined features, drawn from 40,000 seeds, had no late answer. A ranking's deletion had first ended the
+allowance too early. Three runs still fail, in checks that did not change:
+
+| Runs | Symptom |
+|---|---|
+| Two | An idle site sent 6 reports in 6 s, for rounds of a ranking at its limit. `KnownIdleMessagesTest` |
+| One | A site's change of labels was confirmed only during the changes of the catalog, 15 s after the recovery, and restarted its session there. The cause was not traced |
+
 ## Left as they were
 
 | Allowance | Reason |

@@ -21,7 +21,7 @@ final class IdleMessageCheck {
     private static final long OBSERVATION_US = 6 * SECOND_US;
 
     /** One schedule for a new tick length, and one for a new round trip. */
-    private static final int MAX_RECEIVED_COUNT = 2;
+    static final int MAX_RECEIVED_COUNT = 2;
 
     /** A session starts with a resume, a plan and a rate limit, and then measures the round trip for a schedule. */
     private static final int MAX_RECEIVED_COUNT_PER_SESSION = 3;

@@ -10,7 +10,6 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.simulator.network.Socket;
-import io.edgetopk.site.storage.SiteStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,8 +65,7 @@ final class KnownLateAnswersTest {
     /** The keys take turns across the sites, so nearly all are tied. Returns the answers from 5 to 20 s after the loss. */
     private static List<Answer> listReachableAnswersWhileSiteIsLost(int maxTrackedEntries) throws IOException {
         var settings = new CoordinatorSettings(1, false, maxTrackedEntries);
-        var cluster = new ScriptedCluster(1, TIED_SITE_COUNT, 20, settings, SiteStore::open, scheduler ->
-                (replica, protocol, index, entry) -> {});
+        var cluster = new ScriptedCluster(1, TIED_SITE_COUNT, 20, settings);
         var eventCount = new AtomicInteger();
         IntFunction<List<KeyCount>> traffic = siteIndex -> Stream.generate(
                         () -> new KeyCount(Key.of("k" + eventCount.getAndIncrement() % TIED_KEY_COUNT), 1))

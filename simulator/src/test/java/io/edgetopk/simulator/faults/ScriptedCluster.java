@@ -60,9 +60,12 @@ final class ScriptedCluster {
                 seed,
                 siteCount,
                 roundTripMs,
-                new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES),
-                SiteStore::open,
-                scheduler -> (replica, protocol, index, entry) -> {});
+                new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES));
+    }
+
+    ScriptedCluster(long seed, int siteCount, int roundTripMs, CoordinatorSettings settings) throws IOException {
+        this(seed, siteCount, roundTripMs, settings, SiteStore::open, unused ->
+                (replica, protocol, index, entry) -> {});
     }
 
     /** {@code observerFactory} gets the cluster's scheduler, and its observer every log entry from the first on. */
