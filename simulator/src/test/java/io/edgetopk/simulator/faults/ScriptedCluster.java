@@ -3,13 +3,16 @@ package io.edgetopk.simulator.faults;
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.cluster.Cluster;
+import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.SiteNode;
 import io.edgetopk.simulator.core.Scheduler;
@@ -22,9 +25,16 @@ import io.edgetopk.site.storage.StoreSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 
 /** One coordinator and sites with the production store on the simulated network. The test gives every event and fault. */
 final class ScriptedCluster {
@@ -34,28 +44,84 @@ final class ScriptedCluster {
     private final Scheduler scheduler = new Scheduler();
     private final Cluster cluster;
     private final CoordinatorNode coordinator;
+    private final RandomGenerator random;
+    private final StoreFactory storeFactory;
     private final List<SiteStore> stores = new ArrayList<>();
+    private final List<MemoryDisk> disks = new ArrayList<>();
+
+    /** For each site, by the watermark of a batch. */
+    private final List<NavigableMap<Long, Long>> saveTimesUs = new ArrayList<>();
+
+    private long commitLatencyUs = 10 * MILLISECOND_US;
 
     /** {@code seed} selects only the ids, the clocks' origins and the time of the election. */
     ScriptedCluster(long seed, int siteCount, int roundTripMs, int k) throws IOException {
-        var random = new SplittableRandom(seed);
-        cluster = new Cluster(scheduler, random, () -> 10 * MILLISECOND_US, (replica, protocol, index, entry) -> {});
+        this(
+                seed,
+                siteCount,
+                roundTripMs,
+                new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES));
+    }
+
+    ScriptedCluster(long seed, int siteCount, int roundTripMs, CoordinatorSettings settings) throws IOException {
+        this(seed, siteCount, roundTripMs, settings, SiteStore::open, unused ->
+                (replica, protocol, index, entry) -> {});
+    }
+
+    /** {@code observerFactory} gets the cluster's scheduler, and its observer every log entry from the first on. */
+    ScriptedCluster(
+            long seed,
+            int siteCount,
+            int roundTripMs,
+            CoordinatorSettings settings,
+            StoreFactory storeFactory,
+            Function<Scheduler, ClusterObserver> observerFactory)
+            throws IOException {
+        this.storeFactory = storeFactory;
+        random = new SplittableRandom(seed);
+        cluster = new Cluster(scheduler, random, () -> commitLatencyUs, observerFactory.apply(scheduler));
         coordinator = cluster.addCoordinator("c1");
-        coordinator.start(new CoordinatorSettings(k, false, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES));
+        coordinator.start(settings);
         cluster.initialize(List.of());
         for (int index = 0; index < siteCount; index++) {
             SiteNode node = cluster.addSite(
                     "s" + index, new LinkProfile(roundTripMs * MILLISECOND_US / 2, 0, LINK_BYTES_PER_SECOND, 0));
-            SimulatedProcess process = node.startProcess();
-            SiteStore store = SiteStore.open(
-                    new MemoryDisk(),
-                    new StoreSettings(4 << 20, 1 << 20, 1 << 20, 1 << 20),
-                    task -> process.schedule(1, task),
-                    random);
-            stores.add(store);
-            node.runProtocol(store);
+            disks.add(new MemoryDisk());
+            saveTimesUs.add(new TreeMap<>());
+            stores.add(startSite(node, disks.get(index)));
         }
         scheduler.runFor(2 * SECOND_US);
+    }
+
+    private SiteStore startSite(SiteNode node, MemoryDisk disk) throws IOException {
+        SimulatedProcess process = node.startProcess();
+        SiteStore store = storeFactory.open(
+                disk, new StoreSettings(4 << 20, 1 << 20, 1 << 20, 1 << 20), task -> process.schedule(1, task), random);
+        node.runProtocol(store);
+        return store;
+    }
+
+    MemoryDisk copyDisk(int siteIndex) {
+        return disks.get(siteIndex).copy();
+    }
+
+    /** Kills a site and starts it on {@code disk}. The new process connects only when the cluster runs again. */
+    void restartSite(int siteIndex, MemoryDisk disk) throws IOException {
+        getSite(siteIndex).kill(/* powerLoss= */ false);
+        disks.set(siteIndex, disk);
+        stores.set(siteIndex, startSite(getSite(siteIndex), disk));
+    }
+
+    void setCommitLatencyUs(long commitLatencyUs) {
+        this.commitLatencyUs = commitLatencyUs;
+    }
+
+    void runFor(long durationUs) {
+        scheduler.runFor(durationUs);
+    }
+
+    RankingStatus getRanking(String name) {
+        return coordinator.getProtocol().getRankings().get(name);
     }
 
     SiteNode getSite(int index) {
@@ -79,13 +145,29 @@ final class ScriptedCluster {
     List<Answer> runTraffic(String rankingName, long durationUs, IntFunction<List<KeyCount>> batchSource) {
         List<Answer> answers = new ArrayList<>();
         for (long elapsedUs = 0; elapsedUs < durationUs; elapsedUs += BATCH_INTERVAL_US) {
-            for (int index = 0; index < stores.size(); index++) {
-                appendBatch(index, batchSource.apply(index));
-            }
-            scheduler.runFor(BATCH_INTERVAL_US);
-            answers.add(coordinator.getProtocol().getRankings().get(rankingName).answer());
+            answers.add(runStep(rankingName, batchSource));
         }
         return answers;
+    }
+
+    /** Runs one interval of {@link #runTraffic}. */
+    Answer runStep(String rankingName, IntFunction<List<KeyCount>> batchSource) {
+        for (int index = 0; index < stores.size(); index++) {
+            appendBatch(index, batchSource.apply(index));
+        }
+        scheduler.runFor(BATCH_INTERVAL_US);
+        return getRanking(rankingName).answer();
+    }
+
+    /** Returns one event for each of {@code keyCount} new keys, which each take at least 64 bytes in a report. */
+    static List<KeyCount> createLongKeys(Random keyRandom, int keyCount) {
+        List<KeyCount> events = new ArrayList<>();
+        for (int index = 0; index < keyCount; index++) {
+            byte[] bytes = new byte[64];
+            keyRandom.nextBytes(bytes);
+            events.add(new KeyCount(Key.of(Base64.getEncoder().encodeToString(bytes)), 1));
+        }
+        return events;
     }
 
     void appendBatch(int siteIndex, List<KeyCount> events) {
@@ -108,5 +190,16 @@ final class ScriptedCluster {
         store.write();
         store.sync();
         store.apply();
+        saveTimesUs.get(siteIndex).putIfAbsent(store.getWatermark(), getNowUs());
+    }
+
+    /** Returns the age of the oldest event of a site that {@code answer} omits, or 0. The log must not have been restored. */
+    long getDelayUs(Answer answer, int siteIndex) {
+        long watermark = answer.sites().stream()
+                .filter(site -> site.id().equals(getSite(siteIndex).getId()))
+                .mapToLong(Answer.Site::watermark)
+                .sum();
+        Map.Entry<Long, Long> omitted = saveTimesUs.get(siteIndex).higherEntry(watermark);
+        return omitted == null ? 0 : getNowUs() - omitted.getValue();
     }
 }
