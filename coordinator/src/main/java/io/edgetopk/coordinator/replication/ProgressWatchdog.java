@@ -9,17 +9,17 @@ final class ProgressWatchdog {
     private long lastAppliedIndex = -1;
 
     /** The highest at {@link #lastAppliedIndex}, so that a transfer which keeps starting again is no progress. */
-    private long maxSnapshotBytes;
+    private long maxReceivedBytes;
 
     /**
      * Throws {@link IllegalStateException} at the timeout.
      *
-     * @param snapshotBytes how much of the leader's snapshot has arrived
+     * @param receivedBytes how much of the leader's snapshot, or of one append, has arrived
      * @param expectedIndex an index that a healthy replica will apply, or -1 if none is known
      */
-    void checkProgress(long appliedIndex, long snapshotBytes, long expectedIndex, long nowMs) {
-        boolean isReceiving = snapshotBytes > maxSnapshotBytes;
-        maxSnapshotBytes = appliedIndex == lastAppliedIndex ? Math.max(maxSnapshotBytes, snapshotBytes) : 0;
+    void checkProgress(long appliedIndex, long receivedBytes, long expectedIndex, long nowMs) {
+        boolean isReceiving = receivedBytes > maxReceivedBytes;
+        maxReceivedBytes = appliedIndex == lastAppliedIndex ? Math.max(maxReceivedBytes, receivedBytes) : 0;
         lastAppliedIndex = appliedIndex;
         long stalledMs = timer.measureStallMs(appliedIndex, isReceiving ? -1 : expectedIndex, nowMs);
         if (stalledMs >= STALL_TIMEOUT_MS) {

@@ -257,7 +257,7 @@ final class RaftNode implements Closeable {
 
     /** Returns how much of the leader's snapshot has arrived, or 0 outside a transfer. */
     long measureReceivedSnapshotBytes() {
-        return SnapshotStore.measureTreeBytes(
+        return SnapshotStore.measureLatestTransferBytes(
                 getDivision().getRaftStorage().getStorageDir().getTmpDir());
     }
 

@@ -69,6 +69,7 @@ public final class RaftReplica implements Closeable {
     private final SharedBarrier<Long> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final ProgressWatchdog watchdog = new ProgressWatchdog();
+    private final AppendProgress appendProgress = new AppendProgress();
     private final DiskSpaceMonitor diskSpace;
     private final ReplicaRecovery recovery;
     private final RaftNode node;
@@ -307,6 +308,7 @@ public final class RaftReplica implements Closeable {
 
     private NettyServerBuilder addServices(NettyServerBuilder builder, List<ServerInterceptor> interceptors) {
         builder.initialFlowControlWindow(INITIAL_WINDOW_BYTES)
+                .addStreamTracerFactory(appendProgress)
                 .addService(PeerMethods.bindService(
                         callerId -> replay.thenApply(ignored -> createReport()),
                         expectedId -> readIndex.describeSelf(expectedId),
@@ -428,7 +430,7 @@ public final class RaftReplica implements Closeable {
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
         watchdog.checkProgress(
                 node.getAppliedIndex(),
-                node.measureReceivedSnapshotBytes(),
+                Math.max(node.measureReceivedSnapshotBytes(), appendProgress.takeMaxBytes()),
                 fetchExpectedIndex(),
                 MonotonicClock.getNowMs());
         role.handleReports(self, reports);

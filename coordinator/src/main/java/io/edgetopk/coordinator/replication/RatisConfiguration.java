@@ -18,8 +18,8 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Every Ratis setting that differs from its default. */
 final class RatisConfiguration {
-    /** A follower hears nothing else from the leader during a transfer, and each failed transfer reads a few chunks. */
-    static final int SNAPSHOT_CHUNK_MIB = 2;
+    /** Seven chunks are in flight, and Ratis cancels a transfer if one has no reply for 24 s. That needs 310 kbit/s. */
+    static final int SNAPSHOT_CHUNK_BYTES = 128 << 10;
 
     /** Ratis refuses an entry that is larger than its append buffer. */
     private static final int MAX_ENTRY_MIB = 8;
@@ -80,7 +80,7 @@ final class RatisConfiguration {
         // By default a follower appends on another thread, outside the lock of AppendGuard.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, toSize(MAX_ENTRY_MIB));
-        Log.Appender.setSnapshotChunkSizeMax(properties, toSize(SNAPSHOT_CHUNK_MIB));
+        Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_CHUNK_BYTES));
         Log.setWriteBufferSize(properties, toSize(MAX_ENTRY_MIB + 1));
         Log.setSegmentSizeMax(properties, toSize(MAX_ENTRY_MIB));
         Log.setSegmentCacheSizeMax(properties, toSize(4 * MAX_ENTRY_MIB));

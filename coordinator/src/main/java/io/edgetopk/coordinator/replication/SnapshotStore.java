@@ -11,7 +11,9 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.ratis.io.MD5Hash;
@@ -26,6 +28,8 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The snapshot files. Ratis takes a snapshot on the thread that applies entries, so the slow part, {@link #stageAndSync},
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A file is a format version (1 byte), the origin (8 bytes) and the state.
  */
 final class SnapshotStore extends SimpleStateMachineStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
+
     private static final byte FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 1 + Long.BYTES;
 
@@ -104,6 +110,25 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     /** Syncs the leader's snapshot before Ratis renames it into place. Ratis does not sync it. */
     void syncReceived() throws IOException {
         FileSync.syncTree(Objects.requireNonNull(installationDirectory).toPath());
+    }
+
+    /** Deletes the chunks of all but the latest transfer, each of which has a directory in {@code root}. Ratis leaves them. */
+    static long measureLatestTransferBytes(File root) {
+        Map<File, Long> timesMs = new HashMap<>();
+        for (File transfer : Objects.requireNonNullElse(root.listFiles(File::isDirectory), new File[0])) {
+            timesMs.put(transfer, transfer.lastModified());
+        }
+        long latestMs = timesMs.values().stream().reduce(0L, Math::max);
+        timesMs.forEach((transfer, timeMs) -> {
+            if (timeMs < latestMs) {
+                try {
+                    FileUtils.deleteFully(transfer);
+                } catch (IOException e) {
+                    LOG.debug("Cannot delete {}, which an installation may have removed: {}", transfer, e.toString());
+                }
+            }
+        });
+        return measureTreeBytes(root);
     }
 
     /** Unlike {@link Files#walk}, this tolerates the rename or deletion of a file. */

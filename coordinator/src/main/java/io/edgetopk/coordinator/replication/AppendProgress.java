@@ -1,0 +1,37 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.Metadata;
+import org.apache.ratis.thirdparty.io.grpc.ServerStreamTracer;
+
+/** Measures how much of an append has arrived. One has up to 8 MiB, and nothing is applied before its end. Thread-safe. */
+final class AppendProgress extends ServerStreamTracer.Factory {
+    private final AtomicLong maxBytes = new AtomicLong();
+
+    /** Returns the most bytes that one append has reached since the previous call. */
+    long takeMaxBytes() {
+        return maxBytes.getAndSet(0);
+    }
+
+    @Override
+    public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+        boolean isAppend = methodName.equals(
+                RaftServerProtocolServiceGrpc.getAppendEntriesMethod().getFullMethodName());
+        return new ServerStreamTracer() {
+            private final AtomicLong messageBytes = new AtomicLong();
+
+            @Override
+            public void inboundMessage(int sequence) {
+                messageBytes.set(0);
+            }
+
+            @Override
+            public void inboundWireSize(long byteCount) {
+                if (isAppend) {
+                    maxBytes.accumulateAndGet(messageBytes.addAndGet(byteCount), Math::max);
+                }
+            }
+        };
+    }
+}
