@@ -1,11 +1,16 @@
-# The manual's order for replacing a receiver closed a period without the merged site
+# Retiring a lost receiver closed a period without the merged site
 
 **Found by** a model testing the registration of merges.
 
 **How it showed.** A period waited for a lost receiver. The operator retired it, reset it, and merged the kept directory into another site. The final answer excluded the merged site.
 
-**Cause.** The manual and the refusal gave that order. A retirement closes waiting periods, and only the reset makes the merged site active, so nothing was awaited between the two.
+**Cause.** A retirement closes waiting periods, and only the reset makes the merged site active, so nothing was awaited between the two.
 
-**Fix.** Both give the other order, with which the tester's final answer had the events. Retiring first still closes the period, and names both sites in `excluded_sites`.
+**First attempt.** The manual and the refusal gave the other order. Retiring first still closed the period.
 
-**Test.** The scenario `lost-receiver-is-replaced`. The other order is open, as the known-bug case `retired-receiver-closes-period-without-merged-site`.
+**Fix.** A period awaits a merged site whose receiver is retired and has not reported it. Retiring the merged site again gives it the receiver's time of
+retirement, which ends the wait. Without that, the only way out would be a reset, which also drops the receiver's reported counts.
+
+**Cost.** To close such a period without the merged site takes a second `sites retire`. Periods up to the receiver's retirement then name both in `excluded_sites`.
+
+**Tests.** `MergedSitePeriodTest.periodAwaitsAMergedSiteUntilItIsRetiredAfterItsLostReceiver`, and the scenarios `merged-site-is-retired-after-its-receiver` and `lost-receiver-is-replaced`.

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param mistimedSiteIds the sites at which a wrong clock may have moved events into or out of the period
  * @param retirementTimesMs by site id; null below feature level 4, which does not record them
  * @param mergedSites by id, the sites that another's certificate of the period includes
+ * @param retiredSiteIds the sites that are retired in the cluster, unlike those that have only lost the ranking's labels
  */
 record ClosingPeriod(
         int id,
@@ -41,7 +42,8 @@ record ClosingPeriod(
         @Nullable RankingStatus status,
         Set<String> mistimedSiteIds,
         @Nullable Map<String, Long> retirementTimesMs,
-        Map<String, MergedSite> mergedSites) {
+        Map<String, MergedSite> mergedSites,
+        Set<String> retiredSiteIds) {
     /** The events after {@code watermark} came too late for the period, or belong to later ones. */
     record MergedSite(String receiverId, long watermark) {}
 
@@ -63,7 +65,13 @@ record ClosingPeriod(
                     window.isDue() ? protocol.getStatus(entry) : null,
                     mistimedIds,
                     protocol.getFeatureLevel() > 3 ? protocol.getRetirementTimesMs(rankingName) : null,
-                    window.isDue() ? findMergedSites(protocol, entry, window) : Map.of());
+                    window.isDue() ? findMergedSites(protocol, entry, window) : Map.of(),
+                    window.isDue()
+                            ? protocol.getSites().stream()
+                                    .filter(site -> site.state() == Answer.SiteState.RETIRED)
+                                    .map(RegisteredSite::id)
+                                    .collect(Collectors.toSet())
+                            : Set.of());
         });
     }
 
@@ -140,7 +148,9 @@ record ClosingPeriod(
                 sites.add(removeLiveFlags(site));
             } else {
                 excludedIds.add(live.id());
-                if (!isRetired || isMergeUnproved(live, reported.keySet())) {
+                if (!isRetired
+                        || isMergeUnproved(live, reported.keySet())
+                        || hasLostReceiver(live, reported.keySet())) {
                     awaitedIds.add(live.id());
                 }
             }
@@ -172,6 +182,17 @@ record ClosingPeriod(
     private boolean isMergeUnproved(Answer.Site retired, Set<String> reportedIds) {
         MergedSite merged = mergedSites.get(retired.id());
         return merged != null && reportedIds.contains(merged.receiverId());
+    }
+
+    /** The site's directory can still go to another receiver. Retiring the site after its receiver gives its events up. */
+    private boolean hasLostReceiver(Answer.Site retired, Set<String> reportedIds) {
+        String receiverId = retired.mergedInto();
+        return retirementTimesMs != null
+                && receiverId != null
+                && retiredSiteIds.contains(receiverId)
+                && !reportedIds.contains(receiverId)
+                && retirementTimesMs.getOrDefault(retired.id(), Long.MIN_VALUE)
+                        < retirementTimesMs.getOrDefault(receiverId, Long.MAX_VALUE);
     }
 
     /** A site that was cut off can have events of any period before its retirement, whatever it has reported. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The applied states of a cluster with the hourly ranking {@code r}. A test sets the fields, and applies an entry. */
 final class StateSequence {
@@ -64,7 +65,11 @@ final class StateSequence {
                             status,
                             Set.of(),
                             featureLevel > 3 ? retirementTimesMs : null,
-                            mergedSites));
+                            mergedSites,
+                            sites.stream()
+                                    .filter(site -> site.state() == Answer.SiteState.RETIRED)
+                                    .map(Answer.Site::id)
+                                    .collect(Collectors.toSet())));
         }
         var stamp = new Stamp(term, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
         previous = current;

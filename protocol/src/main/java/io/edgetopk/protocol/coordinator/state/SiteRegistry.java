@@ -162,9 +162,26 @@ public final class SiteRegistry {
         if (site.reachable) {
             return "site " + site.id + " is reporting: stop it before you retire it";
         }
+        if (site.isRetired()) {
+            retireWithReceiver(site);
+        }
         site.state = SiteState.RETIRED;
         site.awaited = false;
         return null;
+    }
+
+    /** Ends the wait of the periods for a merged site whose receiver has been retired since. */
+    private void retireWithReceiver(SiteRecord site) {
+        for (RankingState ranking : rankings.getAll()) {
+            MergedSites.Merge merge =
+                    MergedSites.find(ranking.sites.values()).merges().get(site.id);
+            if (merge != null
+                    && merge.receiver().site.isRetired()
+                    && merge.receiver().retiredAtMs != RankedSite.NOT_RETIRED) {
+                merge.merged().retiredAtMs = merge.receiver().retiredAtMs;
+                ranking.needsVerification = true;
+            }
+        }
     }
 
     /** Returns why {@code site} cannot be reset, or null. No listed site would cover the events that its receiver counts. */
