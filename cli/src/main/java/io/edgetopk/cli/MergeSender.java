@@ -37,7 +37,8 @@ final class MergeSender implements RetiredDirectory.Receiver {
         if (pendingStep != null) {
             pendingStep.getResult();
         }
-        pendingStep = new BackgroundTask<>(() -> postStep(body));
+        pendingStep =
+                new BackgroundTask<>(() -> postStep(client, siteId, MergeApi.PATH, body, MergeApi.StepResult.class));
         thread.execute(pendingStep);
         if (step.counts() != null) {
             return false;
@@ -52,11 +53,12 @@ final class MergeSender implements RetiredDirectory.Receiver {
         return labels;
     }
 
-    private MergeApi.StepResult postStep(byte[] body) throws IOException {
+    static <T> T postStep(AdminClient client, String siteId, String path, byte[] body, Class<T> resultType)
+            throws IOException {
         try {
-            return client.postIdempotent(MergeApi.PATH, MergeApi.MEDIA_TYPE, body, MergeApi.StepResult.class);
+            return client.postIdempotent(path, MergeApi.MEDIA_TYPE, body, resultType);
         } catch (ApiException e) {
-            throw e.getErrorCode().equals("invalid_body")
+            throw e.getErrorCode().equals("invalid_body") || e.getStatusCode() == 404
                     ? new IOException(
                             "site " + siteId + " may run another release than this command: upgrade it first", e)
                     : e;

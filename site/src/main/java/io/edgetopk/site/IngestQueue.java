@@ -6,6 +6,7 @@ import io.edgetopk.site.ingest.BatchSink;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.ForkStep;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
@@ -16,6 +17,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,10 +46,10 @@ final class IngestQueue implements BatchSink {
     private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
-    /** Has either a {@code batch} or a {@code mergeStep}. */
+    /** Has either a {@code batch} or a {@code mergeStep}, which appends a step of a merge to the store. */
     private record Entry(
             @Nullable EventBatch batch,
-            @Nullable MergeStep mergeStep,
+            @Nullable BiConsumer<SiteStore, Consumer<AppendResult>> mergeStep,
             long submittedNanos,
             CompletableFuture<AppendResult> result) {}
 
@@ -60,6 +63,14 @@ final class IngestQueue implements BatchSink {
     }
 
     CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
+        return submitStep((store, callback) -> store.appendMergeStep(step, callback));
+    }
+
+    CompletableFuture<AppendResult> submitForkStep(ForkStep step) {
+        return submitStep((store, callback) -> store.appendForkStep(step, callback));
+    }
+
+    private CompletableFuture<AppendResult> submitStep(BiConsumer<SiteStore, Consumer<AppendResult>> step) {
         return submitEntry(new Entry(null, step, System.nanoTime(), new CompletableFuture<>()));
     }
 
@@ -134,7 +145,7 @@ final class IngestQueue implements BatchSink {
             appendedEntries.add(entry);
             EventBatch batch = entry.batch();
             if (batch == null) {
-                store.appendMergeStep(requireNonNull(entry.mergeStep()), result -> completeEntry(entry, result));
+                requireNonNull(entry.mergeStep()).accept(store, result -> completeEntry(entry, result));
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());
@@ -168,6 +179,8 @@ final class IngestQueue implements BatchSink {
     private void completeEntry(Entry entry, AppendResult result) {
         appendedEntries.remove();
         if (result instanceof AppendResult.Saved saved) {
+            raiseWatermark(saved.watermark());
+        } else if (result instanceof AppendResult.ForkSaved saved) {
             raiseWatermark(saved.watermark());
         } else if (result instanceof AppendResult.Oversized oversized) {
             entry.result().completeExceptionally(new HttpException(413, "body_too_large", oversized.message()));

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message.MergeReply;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.ForkStep;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
@@ -21,9 +22,10 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
+/** The routes by which {@code edgetopk merge} adds a retired site's counts or a fork's batches, one step a request. */
 public final class MergeApi {
     public static final String PATH = "/v1/admin/merge";
+    public static final String FORK_PATH = PATH + "/fork";
 
     /** In JSON, encoding and decoding the keys took more time than counting them. */
     public static final String MEDIA_TYPE = "application/cbor";
@@ -47,8 +49,20 @@ public final class MergeApi {
         return Cbor.MAPPER.writeValueAsBytes(step);
     }
 
+    public static byte[] encodeStep(ForkStep step) throws IOException {
+        return Cbor.MAPPER.writeValueAsBytes(step);
+    }
+
     static void register(Router router, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
         router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, leader, labels));
+        router.addAsyncRoute("POST", FORK_PATH, AccessScope.ADMIN, request -> handleForkStep(request, queue));
+    }
+
+    private static CompletionStage<Response> handleForkStep(Request request, IngestQueue queue) {
+        return queue.submitForkStep(parseStep(request, ForkStep.class))
+                .thenApply(result -> result instanceof AppendResult.Refused refused
+                        ? createRefusal(refused)
+                        : Response.ofJson(200, Json.toBytes(((AppendResult.ForkSaved) result).result())));
     }
 
     /**
@@ -57,19 +71,22 @@ public final class MergeApi {
      */
     private static CompletionStage<Response> handleStep(
             Request request, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
-        MergeStep step = parseStep(request);
+        MergeStep step = parseStep(request, MergeStep.class);
         MergeSource source = step.sequence() == 0 ? parseSource(step) : null;
         return queue.submitMergeStep(step).thenCompose(result -> {
             if (result instanceof AppendResult.Refused refused) {
-                int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
-                return CompletableFuture.completedFuture(
-                        Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message()));
+                return CompletableFuture.completedFuture(createRefusal(refused));
             }
             var saved = new StepResult(((AppendResult.Saved) result).duplicate(), labels);
             return source == null
                     ? CompletableFuture.completedFuture(Response.ofJson(200, Json.toBytes(saved)))
                     : leader.askLeader(source, saved.wasMerged()).thenApply(reply -> createResponse(reply, saved));
         });
+    }
+
+    private static Response createRefusal(AppendResult.Refused refused) {
+        int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
+        return Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
     }
 
     private static Response createResponse(MergeReply reply, StepResult saved) {
@@ -88,11 +105,10 @@ public final class MergeApi {
         }
     }
 
-    private static MergeStep parseStep(Request request) {
+    private static <T> T parseStep(Request request, Class<T> type) {
         try {
             ByteBuffer body = request.getBody();
-            MergeStep step = Cbor.MAPPER.readValue(
-                    body.array(), body.arrayOffset() + body.position(), body.remaining(), MergeStep.class);
+            T step = Cbor.MAPPER.readValue(body.array(), body.arrayOffset() + body.position(), body.remaining(), type);
             if (step == null) {
                 throw new HttpException(400, "invalid_body", "the body must be a step of a merge");
             }

@@ -104,6 +104,12 @@ final class CommitGroup implements SenderStates {
         addResult(new MergeEncoder(state, records).writeStep(step), callback);
     }
 
+    void addForkStep(ForkStep step, Consumer<AppendResult> callback) throws IOException {
+        var forkEncoder = new ForkEncoder(state, this, records);
+        addResult(forkEncoder.writeStep(step), callback);
+        recordCount += forkEncoder.getAddedCount();
+    }
+
     void addResult(AppendResult result, Consumer<AppendResult> callback) {
         completions.add(new Completion(callback, result));
     }
@@ -156,6 +162,9 @@ final class CommitGroup implements SenderStates {
     private AppendResult writeProducerBatch(EventBatch batch, String producerId) throws IOException {
         Sender producer = Sender.forProducer(producerId);
         var previous = new ProducerState(getState(producer));
+        if (batch.getSequence() > previous.getLastSequence() + 1) {
+            ForkEncoder.writeGapRefusal(records, this, producerId, batch.getSequence());
+        }
         if (batch.getSequence() != previous.getLastSequence() + 1) {
             AppendResult retry = resolveRetry(previous, batch);
             if (retry instanceof AppendResult.Saved saved) {

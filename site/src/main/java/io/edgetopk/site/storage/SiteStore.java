@@ -74,6 +74,9 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      */
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
 
+    /** Like {@link #appendMergeStep} for batches of another copy of this log. A step that is saved gets {@link AppendResult.ForkSaved}. */
+    void appendForkStep(ForkStep step, Consumer<AppendResult> callback);
+
     /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();
 
@@ -101,6 +104,8 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
 
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);
+
+    RetainedSegments getRetainedSegments();
 
     /** Returns the position before which frames can have keys of a deleted ranking, and should not be retained. */
     long getPurgePosition();
