@@ -262,6 +262,7 @@ final class ForkEncoder {
     private List<RankingCounts> listRankings() {
         return state.getCounts().getRankings().stream()
                 .filter(ranking -> !ranking.isStopped())
+                .filter(state::isSelectedBy)
                 .toList();
     }
 
