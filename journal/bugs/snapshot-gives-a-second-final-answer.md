@@ -1,6 +1,6 @@
 # A replica that installed a snapshot stored another final answer
 
-**Found by** three models that read the code. It was shown in a unit test, and not on real processes.
+**Found by** three models that read the code. One that tested the cluster then showed it on real processes, in 4 of 5 runs: a leader was killed as a period closed, and returned through a snapshot.
 
 **Cause.** Each replica stores the first final answer that it applies, and replicas compare their files by time alone. A snapshot that is taken after the proof and before the period's
 transition has a later version, with other watermarks. That interval is one commit, or 5 s after an election.

@@ -26,7 +26,7 @@ class SnapshotTransferTest {
             RaftNode leaderNode = group.getNode(leader);
             group.stopReplica(follower);
             for (int index = 0; index < CHUNK_COUNT; index++) {
-                group.writeValue(leader, index + "x".repeat(RatisConfiguration.SNAPSHOT_CHUNK_BYTES));
+                group.writeValue(leader, index + "x".repeat(2 << 20));
             }
             long lastChunkIndex = leaderNode.getLastEntry().index();
             await().atMost(TestGroup.TIMEOUT).until(() -> {
