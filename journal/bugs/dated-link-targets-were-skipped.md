@@ -6,10 +6,13 @@
 
 **Cause.** Beside the target, only names that extend the target's were listed, and the target's own name has the date.
 
-**Fix.** A final date or Unix time is removed from the target's name first. Two followed paths that then have one target are refused.
+**Fix.** A file whose name differs from the target's only in the digits of a final date or Unix time belongs to the log too. Two links to such files are refused.
+
+**A failed first version** removed the date from the target's name, and applied the usual rules to the rest. A model testing it found four regressions: `access_log_8080.DATE` and a monthly archive
+`access_log.YYYYMM.gz` passed for rotations, `DATE.1` and `DATE.2` sorted in reverse, and a link that appeared after the first start shipped all earlier dates. Those are left out while the log has no cursor.
 
 **What remains.** A date elsewhere in the path, as in `2027/01/09/access.log`, is not a supported name of a rotation.
 
 **Cost.** None.
 
-**Test.** `VanishedFileTest.readsEachDatedFileThatALinkHasNamed`.
+**Test.** `VanishedFileTest.readsEachDatedFileThatALinkHasNamed`, and one beside it for each regression.

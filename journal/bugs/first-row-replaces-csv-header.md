@@ -7,8 +7,10 @@ A first row with one value that equals a column's name did the same.
 
 **Cause.** A first line was a row only if it had the header's number of values, and none of its names.
 
-**Fix.** The burden is reversed. The line is a header if it names the key's column, passes as a later header, or has only identifiers and is either wider than the old header, or as wide and shares a name.
+**Fix.** A first line of another width is a row if the next line has the header's width. One of the same width is a row if it has no column's name, or has one beside a value that starts with a digit or a slash.
 
-**Cost.** A new, narrower header without the key's column and with few of the old names is taken for a row. Its file's rows are then rejected for their width.
+**A failed first version** took a line for a header only if all its values were identifiers. A model testing it changed a header to one with `User Agent`, and the rows were read by the old columns.
 
-**Test.** `LineContextTest.unusualFirstRowKeepsTheInheritedHeader`.
+**Cost.** The rest of a row that is alone in the file when `ship` reads it is still taken for a header. A writer that flushes blocks writes more rows with it.
+
+**Tests.** `LineContextTest.unusualFirstRowKeepsTheInheritedHeader` and `changedHeaderWithoutTheKeysColumnIsNoRow`.

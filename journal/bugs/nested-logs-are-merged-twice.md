@@ -12,6 +12,8 @@
 
 **Fix.** The request names the nested logs. The leader refuses it if, in any ranking that it would move, a third site's certificate counts one of the directory's logs.
 
+A first version had one list of nested logs for all rankings. A model testing it had a valid merge refused for a ranking that lacked the log (`nested-log-is-absent-from-ranking`).
+
 **Cost.** The events of a reset receiver's old directory cannot be merged once a log in it counts elsewhere, because merged counts cannot be separated. Merge that directory first.
 
 **Tests.** The scenarios `nested-log-is-merged-again`, `nested-log-has-moved` and `nested-log-in-unmoved-ranking`.

@@ -13,5 +13,5 @@ That exit is the known-bug case `xz-copytruncate-stops-follower`. Reading the ar
 
 **Test.** `VanishedFileTest`.
 
-Another such model found that an archive was skipped if `ship` had read only a CSV header, which the next generation repeats. A fingerprint under 1 KiB no longer shows that nothing was rotated
+Another such model found that an archive was skipped if `ship` had read only a CSV header, which the next generation repeats. A fingerprint that is not distinctive no longer shows that nothing was rotated. A first version took any under 1 KiB, and stopped quiet logs
 (`stopsAtAnUnsupportedArchiveAlthoughTheLiveFileStartsAlike`).

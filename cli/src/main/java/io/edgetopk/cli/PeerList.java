@@ -20,7 +20,9 @@ final class PeerList {
                 throw new IllegalArgumentException("replica='" + entry + "' must be ID=HOST:PORT");
             }
             String id = new NodeIdentity(NodeRole.COORDINATOR, parts[0].strip()).id();
-            InetSocketAddress address = Addresses.parseRaftAddress(parts[1]);
+            // Nothing dials the only replica.
+            InetSocketAddress address =
+                    entries.size() == 1 ? Addresses.parse(parts[1]) : Addresses.parseRaftAddress(parts[1]);
             if (peers.containsValue(address) || peers.put(id, address) != null) {
                 throw new IllegalArgumentException("replica='" + entry + "' repeats an id or an address");
             }

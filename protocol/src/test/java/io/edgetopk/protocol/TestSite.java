@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -108,11 +107,13 @@ final class TestSite implements SiteLog, JournalStore {
                                 new EventCounts(getWatermark() - adoption.first() + 1, 0, 0), new TreeMap<>())));
         SortedMap<Long, Long> endWatermarks = new TreeMap<>(endedIncarnations);
         endWatermarks.put(incarnationId, getWatermark());
-        return new MergeSource(
-                log,
-                endWatermarks,
-                new TreeSet<>(mergedSites.stream().map(merged -> merged.logId).toList()),
-                markedReceiverId);
+        SortedMap<Integer, List<Long>> nestedLogIds = new TreeMap<>();
+        registration.catalog().entries().stream()
+                .filter(entry -> !unmergedRankingNames.contains(entry.name()))
+                .forEach(entry -> nestedLogIds.put(
+                        entry.getCountsId(),
+                        mergedSites.stream().map(merged -> merged.logId).toList()));
+        return new MergeSource(log, endWatermarks, nestedLogIds, markedReceiverId);
     }
 
     void start(long newIncarnationId, long nowMs) {

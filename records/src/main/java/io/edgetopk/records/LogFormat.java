@@ -151,7 +151,7 @@ public record LogFormat(Map<String, String> parameters) {
             if (context != null) {
                 header.setText(context);
             }
-            return header.isRow(bytes, lines.start, lines.end);
+            return header.isRow(bytes, lines);
         }
         LineUnwrapper unwrapper = createRuntimeUnwrapper();
         return unwrapper != null && unwrapper.isWrappedByRuntime(bytes, lines.start, lines.end);

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class TableHeader {
     private static final Pattern IDENTIFIER = Pattern.compile("[\\p{L}_][\\p{L}\\w.-]*");
 
+    /** The start of a number, a time, an address or a path. */
+    private static final Pattern DATA_VALUE = Pattern.compile("^[0-9/]");
+
     private final char separator;
     private final List<String> keyNames;
 
@@ -43,22 +46,28 @@ final class TableHeader {
     }
 
     /**
-     * Returns true if the first line of a file is not a header of its own. It can be the rest of a row that a truncation
-     * has divided, so its number of values need not fit the current header.
+     * Returns true if the first of a file's {@code lines} is not a header of its own. It can be the rest of a row that a
+     * truncation has divided, which shows if the next line fits the current header. This advances {@code lines}.
      */
-    boolean isRow(byte[] line, int start, int end) {
-        List<String> rowNames = splitValues(new String(line, start, end - start, UTF_8)).stream()
-                .map(this::parseName)
-                .toList();
+    boolean isRow(byte[] bytes, LineScanner lines) {
+        List<String> rowNames =
+                splitLine(bytes, lines).stream().map(this::parseName).toList();
         if (rowNames.stream().anyMatch(keyNames::contains)) {
             return false;
         } else if (text.isEmpty()) {
             return true;
+        } else if (rowNames.size() != names.size()) {
+            return lines.findNextLine() && splitLine(bytes, lines).size() == names.size();
         }
-        boolean hasKnownName = rowNames.stream().anyMatch(name -> !name.isEmpty() && names.contains(name));
-        boolean isOtherHeader = rowNames.stream().allMatch(this::canBeName)
-                && (rowNames.size() > names.size() || (rowNames.size() == names.size() && hasKnownName));
-        return !isOtherHeader && !isLaterHeader(line, start, end);
+        long knownCount = rowNames.stream()
+                .filter(name -> !name.isEmpty() && names.contains(name))
+                .distinct()
+                .count();
+        return knownCount == 0 || (knownCount == 1 && rowNames.stream().anyMatch(DATA_VALUE.asPredicate()));
+    }
+
+    private List<String> splitLine(byte[] bytes, LineScanner lines) {
+        return splitValues(new String(bytes, lines.start, lines.end - lines.start, UTF_8));
     }
 
     void setText(String header) {

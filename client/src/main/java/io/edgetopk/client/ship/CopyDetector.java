@@ -68,7 +68,7 @@ final class CopyDetector {
 
     /**
      * Returns whether {@code file}, which has no cursor and is no copy, is taken for an edited generation, as after {@code
-     * sed -i}: it appeared without a rotation, and a rotated file vanished. That is ambiguous if the file had unshipped lines.
+     * sed -i}: it appeared without a rotation, and a rotated file lost its name. That is ambiguous if the file had unshipped lines.
      */
     boolean detectEditedGeneration(FileStatus file) throws IOException {
         if (matcher.canHaveNewGenerations() || matcher.readHead(file).isEmpty()) {
@@ -77,9 +77,11 @@ final class CopyDetector {
         boolean hasVanishedFile = false;
         for (int index = 0; index < cursors.size(); index++) {
             FileCursor cursor = cursors.get(index);
-            if (cursor.kind() == Kind.ROTATED && matcher.getMatch(index) == null) {
+            FileStatus match = matcher.getMatch(index);
+            if (cursor.kind() == Kind.ROTATED
+                    && (match == null || listing.others().contains(match))) {
                 hasVanishedFile = true;
-                if (cursor.hasRemainingContent() && !matcher.isOpenAndRotated(index)) {
+                if (match == null && cursor.hasRemainingContent() && !matcher.isOpenAndRotated(index)) {
                     reportAmbiguity(
                             file,
                             "has replaced a file of which only "

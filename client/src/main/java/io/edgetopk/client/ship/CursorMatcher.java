@@ -173,9 +173,12 @@ final class CursorMatcher {
      * can grow with time, and a file that was decompressed keeps its name while the others move past it.
      */
     boolean isOldGeneration(FileStatus file) {
+        boolean isUnordered = listing.unorderedFiles().contains(file);
+        if (cursors.isEmpty() && isUnordered && RotationNames.isDatedSibling(listing.target(), file.path())) {
+            return true; // The first run could not list it, because the link did not exist yet.
+        }
         // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.
-        return (listing.unorderedFiles().contains(file) || precedesKnownGenerations(file))
-                && (predatesCursors(file) || !canHaveNewGenerations());
+        return (isUnordered || precedesKnownGenerations(file)) && (predatesCursors(file) || !canHaveNewGenerations());
     }
 
     /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */

@@ -54,9 +54,13 @@ record RotationListing(
     static RotationListing read(Path path) throws IOException {
         FileStatus live = FileStatus.read(path);
         Path target = findLinkTarget(path);
+        boolean isLink = !target.equals(path.toAbsolutePath());
         var files = new ArrayList<>(listSiblings(path, sibling -> true));
         if (!Objects.equals(target.getParent(), path.toAbsolutePath().getParent())) {
-            files.addAll(listSiblings(target, sibling -> sibling.toString().startsWith(target.toString())));
+            files.addAll(listSiblings(
+                    target,
+                    sibling -> sibling.toString().startsWith(target.toString())
+                            || RotationNames.isDatedSibling(target, sibling)));
         }
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();
@@ -71,13 +75,16 @@ record RotationListing(
                             || !RotationNames.isRotationOfLinkTarget(target, file.path())
                     ? path
                     : target;
-            if (!RotationNames.isRotationOf(livePath, file.path())) {
+            boolean isRotation = RotationNames.isRotationOf(livePath, file.path());
+            if (!isRotation && !(isLink && RotationNames.isDatedSibling(target, file.path()))) {
                 others.add(file);
                 continue;
             }
             rotated.add(file);
-            ages.put(file, RotationNames.parseAge(livePath, file.path()));
-            if (!livePath.equals(path) || file.path().toString().endsWith(".backup")) {
+            ages.put(
+                    file,
+                    isRotation ? RotationNames.parseAge(livePath, file.path()) : RotationNames.parseDate(file.path()));
+            if (!isRotation || !livePath.equals(path) || file.path().toString().endsWith(".backup")) {
                 unorderedFiles.add(file);
             }
         }
@@ -103,16 +110,8 @@ record RotationListing(
                 live, target, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
     }
 
-    /**
-     * Returns the file that {@code path} links to, without a date in its name. It can be absent. Without a link or a readable
-     * directory, that is {@code path}.
-     */
+    /** Returns the file that {@code path} links to, which can be absent. Without a link or a readable directory, that is {@code path}. */
     static Path findLinkTarget(Path path) throws IOException {
-        Path target = resolveLinks(path);
-        return target.equals(path.toAbsolutePath()) ? target : RotationNames.removeDate(target);
-    }
-
-    private static Path resolveLinks(Path path) throws IOException {
         Path target = path.toAbsolutePath();
         try {
             for (int count = 0; count < MAX_LINK_COUNT && Files.isSymbolicLink(target); count++) {

@@ -60,10 +60,21 @@ final class RotationNames {
         return !name.equals(other.toString()) && !getSuffix(livePath, name).isEmpty();
     }
 
-    /** Returns {@code path} without a final date or Unix time, which cronolog and rotatelogs give the current file too. */
-    static Path removeDate(Path path) {
-        Matcher matcher = DATE.matcher(String.valueOf(path.getFileName()));
-        return matcher.find() && matcher.start() > 0 ? path.resolveSibling(matcher.replaceFirst("")) : path;
+    /** Returns whether {@code other} is named like a link's {@code target} but for a final date of the same form, as by cronolog. */
+    static boolean isDatedSibling(Path target, Path other) {
+        String targetName = target.toString();
+        String otherName = removeArchiveExtension(other);
+        Matcher date = DATE.matcher(targetName);
+        return date.find()
+                && !otherName.equals(targetName)
+                && otherName.startsWith(targetName.substring(0, date.start()))
+                && otherName.replaceAll("[0-9]", "0").equals(targetName.replaceAll("[0-9]", "0"));
+    }
+
+    /** {@code path} must be a {@link #isDatedSibling dated sibling}. */
+    static Age parseDate(Path path) {
+        Matcher date = DATE.matcher(removeArchiveExtension(path));
+        return new Age(-1, date.find() ? date.group(1) : "");
     }
 
     static String removeUnsupportedExtension(Path path) {

@@ -68,7 +68,7 @@ final class RotationResolver {
             copyDetector.detectCopies();
         }
         matcher.matchUnreadFiles(copyDetector::isCopy);
-        String archiveError = UnsupportedArchives.findError(cursors, listing, matcher);
+        String archiveError = UnsupportedArchives.findError(cursors, listing, matcher, format);
         List<Entry> entries =
                 new RotationResolver(cursors, listing, matcher, copyDetector).createEntries(saved == null);
         return new Resolution(entries, archiveError != null ? archiveError : copyDetector.getAmbiguity());

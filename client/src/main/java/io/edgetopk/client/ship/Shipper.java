@@ -391,9 +391,10 @@ public final class Shipper {
                 Path otherTarget = targetsByPath.getOrDefault(other, other);
                 if (RotationNames.isRotationOf(path, other)
                         || RotationNames.isRotationOfLinkTarget(target, otherTarget)
-                        || (target.equals(otherTarget) && !path.equals(other))) {
+                        || (!target.equals(path.toAbsolutePath())
+                                && RotationNames.isDatedSibling(target, otherTarget))) {
                     throw new IOException("cannot follow both " + path + " and " + other
-                            + ": the second is named like the first or its rotation, and would count twice");
+                            + ": the second has the name of a rotation of the first, and would count twice");
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.FileCursor.Kind;
+import io.edgetopk.records.LogFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,7 +15,8 @@ final class UnsupportedArchives {
     private UnsupportedArchives() {}
 
     /** Returns why following cannot continue, or null. */
-    static @Nullable String findError(List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher) {
+    static @Nullable String findError(
+            List<FileCursor> cursors, RotationListing listing, CursorMatcher matcher, LogFormat format) {
         List<FileStatus> archives = new ArrayList<>(listing.unsupportedArchives());
         archives.removeIf(archive -> matcher.getIndex(archive) >= 0);
         archives.sort(Comparator.comparingLong(FileStatus::modifiedNs));
@@ -26,10 +28,9 @@ final class UnsupportedArchives {
             FileCursor cursor = cursors.get(index);
             FileStatus match = matcher.getMatch(index);
             boolean isLive = cursor.kind() == Kind.LIVE;
-            // A new generation can repeat a short fingerprint, such as a header.
-            boolean canBeRotated =
-                    matcher.canHaveNewGenerations() || cursor.position().offset() < ReadPosition.FINGERPRINT_LENGTH;
-            if (isLive ? canBeRotated : match == null && cursor.hasRemainingContent()) {
+            if (isLive
+                    ? matcher.canHaveNewGenerations() || canBeRepeated(cursor, match, format)
+                    : match == null && cursor.hasRemainingContent()) {
                 unshippedSinceNs = Math.min(unshippedSinceNs, cursor.modifiedNs());
             }
             boolean isShipped = match == null
@@ -51,6 +52,15 @@ final class UnsupportedArchives {
                 : archives.stream().map(FileStatus::path).toList()
                         + " can have unshipped lines, and only gzip and zstd can be read. Decompress each in place, or move"
                         + " it out of the directory to continue without its lines, and start again";
+    }
+
+    /** Returns whether {@code live} can be a new generation with the cursor's fingerprint, such as a header. */
+    private static boolean canBeRepeated(FileCursor cursor, @Nullable FileStatus live, LogFormat format) {
+        ReadPosition position = cursor.position();
+        return live != null
+                && !cursor.hasMetadataOf(live)
+                && position.offset() < ReadPosition.FINGERPRINT_LENGTH
+                && !ContentSample.parse(position.head(), format).isDistinctive();
     }
 
     /** A deleted file stays open for late writes, but explains only one archive, which then has a cursor. */

@@ -39,6 +39,18 @@ class EditedCopyTest extends ShipTestBase {
     }
 
     @Test
+    void doesNotCountARotatedFileAgainAfterAnEditThatKeptABackup() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        log.rotateByRename();
+        log.append(B);
+        assertFollowed(A + B);
+        Files.move(log.getPath(".1"), log.getPath(".1.bak"));
+        log.appendTo(".1", A.toUpperCase(Locale.ROOT));
+        assertFollowed(A + B);
+    }
+
+    @Test
     void stopsAtARewrittenFileThatHadUnshippedLines() throws IOException {
         log.append(A);
         assertFollowed(A);

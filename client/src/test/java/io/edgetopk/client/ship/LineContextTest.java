@@ -1,8 +1,11 @@
 package io.edgetopk.client.ship;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.edgetopk.records.LogFormat;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +61,15 @@ class LineContextTest extends ShipTestBase {
             log.append(text);
         }
         assertFollowed("/a\n/c\n/d\n" + (firstKey == null ? "" : firstKey));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"path,status,User Agent\n/b,200,curl\n", "path,User Agent\n/b,curl\n", "path,User Agent\n"})
+    void changedHeaderWithoutTheKeysColumnIsNoRow(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+
+        assertThat(LogFormat.fromQuery("format=csv").canContinueText("client,path,status", bytes, 0, bytes.length))
+                .isFalse();
     }
 
     /** While the live file has only its header, it is a prefix of every archive. */

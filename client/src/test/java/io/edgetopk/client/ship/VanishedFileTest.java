@@ -174,6 +174,61 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed(A + B + C);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"_8080.20270109", ".202612"})
+    void siblingWithAnotherFormOfDateIsAnotherLog(String suffix) throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("access_log"));
+        Path link = Files.createSymbolicLink(log.getPath(""), target.getPath(".20270108"));
+        target.appendTo(".20270108", A);
+        assertFollowed(A);
+        target.appendTo(suffix, B);
+        target.appendTo(".20270109", C);
+        Files.delete(link);
+        Files.createSymbolicLink(link, target.getPath(".20270109"));
+        follower.close();
+        Files.delete(target.getPath(".20270108"));
+        assertFollowed(A + C);
+    }
+
+    @Test
+    void rotationsOfADatedTargetKeepTheirOrder() throws IOException {
+        configure("format=csv", false);
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("events.csv.20270108"));
+        Files.createSymbolicLink(log.getPath(""), target.getPath(""));
+        target.append("");
+        assertFollowed("");
+        follower.close();
+        for (String text : List.of("key\n" + A, B)) {
+            target.append(text);
+            target.rotateByCopy();
+        }
+        assertFollowed(A + B);
+    }
+
+    @Test
+    void linkThatAppearsAfterTheFirstStartLeavesOutTheEarlierDates() throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("access_log"));
+        target.appendTo(".20270107", A);
+        assertFollowed("");
+        target.appendTo(".20270108", B);
+        Files.createSymbolicLink(log.getPath(""), target.getPath(".20270108"));
+        assertFollowed(B);
+    }
+
+    @Test
+    void oldArchiveInAnotherFormatDoesNotStopAQuietLog() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        follower.close();
+        log.append(B);
+        writeXzArchive(".5");
+        log.touch(".5.xz");
+        assertFollowed(A + B);
+    }
+
     /** As {@code cronolog --symlink} does. */
     @ParameterizedTest
     @CsvSource({"data, access.log, false", "data, access.log, true", "logs, www.log, true"})

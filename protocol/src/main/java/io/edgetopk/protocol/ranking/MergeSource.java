@@ -2,19 +2,23 @@ package io.edgetopk.protocol.ranking;
 
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * The data directory that a site asks to receive.
  *
  * @param endWatermarks by incarnation id, where each of the log's last {@link #MAX_INCARNATIONS} starts ended
- * @param nestedLogIds the logs that were merged into the directory
+ * @param nestedLogIds by counts id, the logs that were merged into that ranking of the directory
  * @param markedReceiverId the site that the directory's marker file names, or empty
  */
 public record MergeSource(
-        LogSummary log, SortedMap<Long, Long> endWatermarks, SortedSet<Long> nestedLogIds, String markedReceiverId) {
+        LogSummary log,
+        SortedMap<Long, Long> endWatermarks,
+        SortedMap<Integer, List<Long>> nestedLogIds,
+        String markedReceiverId) {
     public static final int MAX_INCARNATIONS = 1000;
 
     /** Returns false if the log is known to lack the events up to {@code watermark} of {@code incarnationId}. */
@@ -23,10 +27,17 @@ public record MergeSource(
         return watermark == 0 || endWatermarks.getOrDefault(incarnationId, omittedEnd) >= watermark;
     }
 
+    public boolean hasNestedLog(int countsId, long logId) {
+        return nestedLogIds.getOrDefault(countsId, List.of()).contains(logId);
+    }
+
     public void write(BitWriter writer) {
         log.write(writer);
         LogSummary.writeWatermarks(writer, endWatermarks);
-        writer.writeList(nestedLogIds, writer::writeLong);
+        writer.writeList(nestedLogIds.entrySet(), entry -> {
+            writer.writeUnsigned(entry.getKey());
+            writer.writeList(entry.getValue(), writer::writeLong);
+        });
         writer.writeString(markedReceiverId);
     }
 
@@ -34,7 +45,14 @@ public record MergeSource(
         return new MergeSource(
                 LogSummary.read(reader),
                 LogSummary.readWatermarks(reader),
-                new TreeSet<>(reader.readList(reader::readLong)),
+                readNestedLogIds(reader),
                 reader.readString());
+    }
+
+    private static SortedMap<Integer, List<Long>> readNestedLogIds(BitReader reader) {
+        SortedMap<Integer, List<Long>> logIds = new TreeMap<>();
+        reader.readList(() -> Map.entry(reader.readInt("counts id"), reader.readList(reader::readLong)))
+                .forEach(entry -> logIds.put(entry.getKey(), entry.getValue()));
+        return logIds;
     }
 }

@@ -58,7 +58,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -250,7 +249,8 @@ class GoldenFormatTest {
         if (version > 3) {
             messages.add(new Message.MergeRequest(
                     3,
-                    new MergeSource(MERGED_LOG, new TreeMap<>(Map.of(9L, 50L)), new TreeSet<>(List.of(11L)), "s1"),
+                    new MergeSource(
+                            MERGED_LOG, new TreeMap<>(Map.of(9L, 50L)), new TreeMap<>(Map.of(0, List.of(11L))), "s1"),
                     true));
             messages.add(new Message.MergeReply(3, Message.MergeReply.Outcome.PENDING, "cause"));
         }

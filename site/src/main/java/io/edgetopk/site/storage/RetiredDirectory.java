@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -165,13 +164,18 @@ public final class RetiredDirectory implements Closeable {
     private byte[] encodeSource() throws IOException {
         var log = new LogSummary(logged.getState().getLogId(), getWatermark(), new TreeMap<>());
         listRankings().forEach(ranking -> log.rankings().put(ranking.getRankingId(), ranking.createSummary()));
+        SortedMap<Integer, List<Long>> nestedLogIds = new TreeMap<>();
+        listRankings()
+                .forEach(ranking -> nestedLogIds.put(
+                        ranking.getRankingId(),
+                        ranking.getMergedLogs().stream()
+                                .map(Coverage.MergedLog::logId)
+                                .toList()));
         var writer = new BitWriter();
         new MergeSource(
                         log,
                         logged.getState().getHistory().getEndWatermarks(getWatermark(), MergeSource.MAX_INCARNATIONS),
-                        new TreeSet<>(logged.getState().getMerges().getMergedLogs().stream()
-                                .map(MergeStep.Log::logId)
-                                .toList()),
+                        nestedLogIds,
                         findReceiver(disk).orElse(""))
                 .write(writer);
         return writer.toByteArray();

@@ -314,10 +314,12 @@ public final class MergeRegistry {
     }
 
     private boolean lacksReportedMerge(SiteRecord site, MergeSource source) {
-        return rankings.getAll().stream()
-                .flatMap(ranking -> Stream.ofNullable(ranking.sites.get(site.id)))
-                .flatMap(ranked -> ranked.certificate.coverage().mergedLogs().stream())
-                .anyMatch(log -> !source.nestedLogIds().contains(log.logId()));
+        return rankings.catalog.entries().stream()
+                .filter(entry -> source.log().rankings().containsKey(entry.getCountsId()))
+                .anyMatch(entry -> Stream.ofNullable(
+                                rankings.get(entry.id()).sites.get(site.id))
+                        .flatMap(ranked -> ranked.certificate.coverage().mergedLogs().stream())
+                        .anyMatch(log -> !source.hasNestedLog(entry.getCountsId(), log.logId())));
     }
 
     /** Describes a third site that counts a log of {@code source} in a ranking which the merge would move, or returns null. */
@@ -333,7 +335,7 @@ public final class MergeRegistry {
                     .values()) {
                 long logId = merge.log().logId();
                 String holderId = merge.receiver().getId();
-                if ((logId == source.log().logId() || source.nestedLogIds().contains(logId))
+                if ((logId == source.log().logId() || source.hasNestedLog(entry.getCountsId(), logId))
                         && !holderId.equals(receiver.id)
                         && !holderId.equals(site.id)) {
                     return "the directory has the events of site "
