@@ -1,5 +1,7 @@
 package io.edgetopk.transport.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetAddress;
 import java.util.ArrayDeque;
@@ -42,7 +44,7 @@ final class HandshakeScheduler {
         long startNanos = System.nanoTime();
         do {
             InetAddress host = stepsByHost.keySet().iterator().next();
-            Queue<Runnable> steps = stepsByHost.remove(host);
+            Queue<Runnable> steps = requireNonNull(stepsByHost.remove(host));
             Runnable step = steps.remove();
             if (!steps.isEmpty()) {
                 stepsByHost.put(host, steps);
