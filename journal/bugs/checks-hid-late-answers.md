@@ -7,7 +7,7 @@
 | The simulator at a low entry limit | No check of the 2 s, and 30 s for every deadline | Each deadline with 3 s more, unless the answer names the limit or a lost site |
 | After a merge or a reset, and when the events end | 30 s | 5 s while all links are intact. The longest in 500 seeds was 1.95 s |
 | A site that cannot be merged | The reachable ranking, also if that site was never in the sum | Only while the prefix counts it separately |
-| Times of a merged log | Any error below a minute, or backwards | Only after a coordinator's clock has been behind, which is [a bug](merge-hides-times-of-a-slow-clock.md) |
+| Times of a merged log | Any error below a minute, or backwards | None. The allowance hid [a bug](merge-hides-times-of-a-slow-clock.md) |
 | A late schedule | The site's longest delay of the run | That of its processes that ran while a clock was wrong |
 | Idle messages while the borders fall | Any number | Two rounds a tick |
 | A bulk report that is aged from a later tick | No test caught this planted bug | `StaleFlagTest` does: the flag comes after 2.4 s |

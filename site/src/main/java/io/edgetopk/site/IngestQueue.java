@@ -134,7 +134,9 @@ final class IngestQueue implements BatchSink {
             appendedEntries.add(entry);
             EventBatch batch = entry.batch();
             if (batch == null) {
-                store.appendMergeStep(requireNonNull(entry.mergeStep()), result -> completeEntry(entry, result));
+                store.appendMergeStep(
+                        requireNonNull(entry.mergeStep()).extendDamage(eventTimeMs),
+                        result -> completeEntry(entry, result));
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());

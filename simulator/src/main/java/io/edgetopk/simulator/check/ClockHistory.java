@@ -91,11 +91,6 @@ public final class ClockHistory {
         return clock.errorMs == 0 && coordinatorErrorsMs.values().stream().allMatch(errorMs -> errorMs == 0);
     }
 
-    /** Only then can a site give its events times that are too early by more than the tolerance. */
-    public boolean hasCoordinatorBeenBehind() {
-        return pastCoordinatorErrorsMs.first() < 0;
-    }
-
     /** Returns whether the clocks of a site and of all coordinators have been right since {@code timeUs}. */
     public boolean areRightSince(String siteId, long timeUs) {
         return lastStepUs < timeUs && areRightNow(getClock(siteId));
@@ -148,6 +143,14 @@ public final class ClockHistory {
     public void recordRemoval(String siteId) {
         SiteClock clock = getClock(siteId);
         clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, clock.lastUnconfirmedMs);
+    }
+
+    /** The true times of a removed site's unconfirmed batches can be as late as {@code timeMs}, the receiver's time of the merge. */
+    public void recordMerge(String siteId, long timeMs) {
+        SiteClock clock = getClock(siteId);
+        if (clock.lastUnconfirmedMs != Long.MIN_VALUE) {
+            clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, timeMs);
+        }
     }
 
     /** Returns whether clocks excuse a stale flag in {@code window} on a site, which counts the logs of {@code logSiteIds}. */

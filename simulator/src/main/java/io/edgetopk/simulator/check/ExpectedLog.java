@@ -23,9 +23,6 @@ public final class ExpectedLog {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int MAX_RECENT_RANGES = 32;
 
-    /** The random faults and the recovery from them take less than this. */
-    private static final long MAX_PLAUSIBLE_ERROR_MS = 60_000;
-
     private record Range(RankingDefinition definition, long first, long watermark, long windowStartMs) {}
 
     /** A sequence of batches from position 0. It shares the batches before its fork with an older branch. */
@@ -226,13 +223,6 @@ public final class ExpectedLog {
     /** Records that the site has given {@code batch} a time that is wrong by {@code errorMs}. */
     public void recordTimeError(Batch batch, long errorMs) {
         timeErrorsMs.put(batch, errorMs);
-    }
-
-    /**
-     * Excuses the wrong times of a merged log, which no later process checks, unless they lie after the run.
-     */
-    public void excusePlausibleTimes() {
-        timeErrorsMs.values().removeIf(errorMs -> errorMs < MAX_PLAUSIBLE_ERROR_MS);
     }
 
     /** Adds the weights of the events at the positions {@code first..watermark} that are in the window and have the labels, by key id. */

@@ -16,12 +16,14 @@ import java.util.random.RandomGenerator;
  * and then given to the receiver one at a time. A step whose response is lost is sent again.
  */
 final class MergeAttempt {
+    final String sourceId;
     private final ArrayDeque<MergeStep> steps = new ArrayDeque<>();
     private final MergeRequest request;
     private boolean hasConflict;
     private boolean isRegistered;
 
-    MergeAttempt(MemoryDisk retiredDisk, String receiverId, RandomGenerator random) {
+    MergeAttempt(MemoryDisk retiredDisk, String sourceId, String receiverId, RandomGenerator random) {
+        this.sourceId = sourceId;
         StorageServer.toRunnable(() -> {
                     try (RetiredDirectory directory = RetiredDirectory.open(retiredDisk)) {
                         directory.mergeInto(receiverId, this::recordStep, random);

@@ -14,6 +14,7 @@ import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,9 +160,14 @@ abstract class SimulatedSite extends StorageServer {
         });
     }
 
-    private void addBatch() {
+    private long readBatchTimeMs() {
         long timeMs = node.readBatchTimeMs();
         context.clocks.checkBatchTime(getId(), timeMs, node.hasLeader(), knowsTrueTime);
+        return timeMs;
+    }
+
+    private void addBatch() {
+        long timeMs = readBatchTimeMs();
         producer.addBatch(
                 random.nextInt(1, maxBatchSize + 1),
                 () -> context.streams.drawEvent(index, context.scheduler.getNowUs(), timeMs),
@@ -182,7 +188,12 @@ abstract class SimulatedSite extends StorageServer {
 
     private void appendMergeStep(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
         MergeAttempt attempt = Objects.requireNonNull(mergeAttempt);
-        store.appendMergeStep(attempt.getNextStep(), result -> {
+        MergeStep step = attempt.getNextStep().extendDamage(() -> {
+            long timeMs = readBatchTimeMs();
+            context.clocks.recordMerge(attempt.sourceId, timeMs);
+            return timeMs;
+        });
+        store.appendMergeStep(step, result -> {
             if (!drawChance(random, RESPONSE_LOSS_RATE)) {
                 attempt.handleResult(result);
             }

@@ -27,9 +27,6 @@ final class SiteMerge {
         sourceCatalog = source.getCatalog();
         source.remove();
         context.clocks.recordRemoval(source.getId());
-        if (context.clocks.hasCoordinatorBeenBehind()) {
-            source.expectedLog.excusePlausibleTimes(); // The known issue merge-hides-times-of-a-slow-clock.
-        }
         sourceDisk = source.copyDisk();
     }
 
@@ -75,7 +72,7 @@ final class SiteMerge {
             if (attempt != null && attempt.hasConflict()) {
                 context.findWrongClocks().forEach(context::correctClock); // A clock that is behind holds a window back.
             }
-            attempt = new MergeAttempt(sourceDisk, receiver.getId(), context.random);
+            attempt = new MergeAttempt(sourceDisk, source.getId(), receiver.getId(), context.random);
             receiver.startMerge(attempt);
         }
         context.scheduler.schedule(Simulation.OPERATOR_INTERVAL_US, this::runCommands);

@@ -101,6 +101,13 @@ final class CommitGroup implements SenderStates {
     }
 
     void addMergeStep(MergeStep step, Consumer<AppendResult> callback) {
+        if (step.hasUncheckedTimes() && !isClockChecked) {
+            String message =
+                    "no leader has confirmed the clock of the directory's site or of this one: correct the clocks,"
+                            + " and run the merge again once this site is no longer stale";
+            addResult(new AppendResult.Refused(AppendResult.Reason.MERGE_CONFLICT, message), callback);
+            return;
+        }
         addResult(new MergeEncoder(state, records).writeStep(step), callback);
     }
 

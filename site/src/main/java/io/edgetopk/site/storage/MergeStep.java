@@ -11,6 +11,7 @@ import io.edgetopk.site.storage.count.WindowDamage;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +60,16 @@ public record MergeStep(
         }
     }
 
-    /** The sum of a ranking's counts in each pane, and the events that they cover. */
+    /**
+     * The sum of a ranking's counts in each pane, and the events that they cover.
+     *
+     * @param hasUncheckedTimes true for a window of a log whose last times no leader has confirmed
+     */
     public record RankingTotal(
             int rankingId,
             Map<Long, Long> paneTotals,
             WindowDamage damage,
+            boolean hasUncheckedTimes,
             List<Coverage.MergedLog> logs,
             @Nullable ClosedPane lastClosedPane) {
         public RankingTotal {
@@ -76,6 +82,15 @@ public record MergeStep(
             if (logs.isEmpty() || logs.stream().anyMatch(log -> log.first() < 1 || log.watermark() < log.first() - 1)) {
                 throw new IllegalArgumentException("logs=" + logs + " must be ranges of positions, and not empty");
             }
+        }
+
+        private RankingTotal extendDamage(LongSupplier eventTimeMs) {
+            if (!hasUncheckedTimes) {
+                return this;
+            }
+            long untilMs = Math.max(damage.mistimedUntilMs(), eventTimeMs.getAsLong());
+            var extended = new WindowDamage(damage.mistimedFromMs(), untilMs, damage.overflowEndMs());
+            return new RankingTotal(rankingId, paneTotals, extended, true, logs, lastClosedPane);
         }
     }
 
@@ -100,6 +115,24 @@ public record MergeStep(
             @Nullable Chunk counts,
             @Nullable List<RankingTotal> commit) {
         this(attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, commit, null);
+    }
+
+    /**
+     * Returns the step that the receiver appends. Unchecked times can be too early by any amount, so only the receiver's
+     * {@code eventTimeMs} bounds their true times.
+     */
+    public MergeStep extendDamage(LongSupplier eventTimeMs) {
+        if (commit == null) {
+            return this;
+        }
+        List<RankingTotal> totals =
+                commit.stream().map(total -> total.extendDamage(eventTimeMs)).toList();
+        return new MergeStep(
+                attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, totals, source);
+    }
+
+    boolean hasUncheckedTimes() {
+        return commit != null && commit.stream().anyMatch(RankingTotal::hasUncheckedTimes);
     }
 
     /** Throws {@link MalformedDataException} if {@code source} is absent or invalid. */

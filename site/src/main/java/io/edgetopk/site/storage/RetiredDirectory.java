@@ -236,12 +236,18 @@ public final class RetiredDirectory implements Closeable {
             // The cut of a closing period can end before the events of later periods.
             long watermark = ranking.isClosing() ? getWatermark() : coverage.watermark();
             coveredLogs.add(new Coverage.MergedLog(logged.getState().getLogId(), coverage.first(), watermark));
+            WindowDamage unchecked = logged.getState().getBatchTimes().estimateDamage();
             WindowDamage damage = coverage.hasWindow()
-                    ? ranking.getDamage()
-                            .add(logged.getState().getBatchTimes().estimateDamage(), ranking.getWindowStartMs())
+                    ? ranking.getDamage().add(unchecked, ranking.getWindowStartMs())
                     : WindowDamage.NONE;
+            boolean hasUncheckedTimes = coverage.hasWindow() && !unchecked.equals(WindowDamage.NONE);
             return new MergeStep.RankingTotal(
-                    ranking.getRankingId(), paneTotals, damage, coveredLogs, findLastClosedPane(ranking));
+                    ranking.getRankingId(),
+                    paneTotals,
+                    damage,
+                    hasUncheckedTimes,
+                    coveredLogs,
+                    findLastClosedPane(ranking));
         }
 
         private void sendChunk(RankingCounts ranking) throws IOException {

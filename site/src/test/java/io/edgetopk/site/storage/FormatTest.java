@@ -213,7 +213,7 @@ final class FormatTest {
         var chunk = new MergeStep.Chunk(
                 0, List.of("/hot-0".getBytes(UTF_8), new byte[] {'x'}), new long[2], new long[] {17, 1});
         var total = new MergeStep.RankingTotal(
-                0, Map.of(0L, 18L), WindowDamage.NONE, List.of(new Coverage.MergedLog(77, 3, 20)), null);
+                0, Map.of(0L, 18L), WindowDamage.NONE, false, List.of(new Coverage.MergedLog(77, 3, 20)), null);
         fixture.commitMergeStep(new MergeStep(5, 0, 1, 1, Map.of(0, 0L), logs, chunk, null));
         fixture.commitMergeStep(new MergeStep(5, 1, 1, 1, Map.of(0, 0L), logs, null, List.of(total)));
     }

@@ -30,6 +30,7 @@ final class MergeTest {
             StoreFixture.createDefinition(RecordProjection.KEY, new Window.Sliding(60_000, 2000));
 
     private static final long START_MS = 1_800_000_000_000L;
+    private static final long MERGE_TIME_MS = START_MS + 600_000;
 
     /** Long enough that a few hundred keys need several steps. */
     private static final String PADDING = "/".repeat(4000);
@@ -132,6 +133,22 @@ final class MergeTest {
         assertThatThrownBy(() -> merge(retired, "s2", site)).hasMessageContaining("another cluster");
 
         assertThat(RetiredDirectory.findReceiver(retired.disk)).isEmpty();
+    }
+
+    @Test
+    void windowIsMistimedUntilTheMergeOfALogWithUncheckedTimes() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.restartAfterPowerLoss();
+        retired.commitAt(START_MS, List.of("unchecked"));
+        StoreFixture site = createSite(2);
+        site.restartAfterPowerLoss();
+        assertThatThrownBy(() -> merge(retired, "s2", site)).hasMessageContaining("correct the clocks");
+        site.store.saveClockCorrection(new ClockCorrection(MERGE_TIME_MS, 0, 0));
+
+        merge(retired, "s2", site);
+
+        assertThat(site.store.sealCut(1, MERGE_TIME_MS).isMistimed()).isTrue();
+        assertThat(site.store.sealCut(1, MERGE_TIME_MS + 2000).isMistimed()).isFalse();
     }
 
     @Test
@@ -259,7 +276,7 @@ final class MergeTest {
             return directory.mergeInto(
                     siteId,
                     step -> {
-                        AppendResult result = site.commitMergeStep(step);
+                        AppendResult result = site.commitMergeStep(step.extendDamage(() -> MERGE_TIME_MS));
                         site.finishTasks();
                         if (result instanceof AppendResult.Refused refused) {
                             throw new IOException(refused.message());
