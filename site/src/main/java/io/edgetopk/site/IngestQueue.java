@@ -17,7 +17,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +45,14 @@ final class IngestQueue implements BatchSink {
     private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
+    private interface StepAppender {
+        void appendStep(SiteStore store, LongSupplier eventTimeMs, Consumer<AppendResult> callback);
+    }
+
     /** Has either a {@code batch} or a {@code mergeStep}, which appends a step of a merge to the store. */
     private record Entry(
             @Nullable EventBatch batch,
-            @Nullable BiConsumer<SiteStore, Consumer<AppendResult>> mergeStep,
+            @Nullable StepAppender mergeStep,
             long submittedNanos,
             CompletableFuture<AppendResult> result) {}
 
@@ -63,14 +66,15 @@ final class IngestQueue implements BatchSink {
     }
 
     CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
-        return submitStep((store, callback) -> store.appendMergeStep(step, callback));
+        return submitStep(
+                (store, eventTimeMs, callback) -> store.appendMergeStep(step.extendDamage(eventTimeMs), callback));
     }
 
     CompletableFuture<AppendResult> submitForkStep(ForkStep step) {
-        return submitStep((store, callback) -> store.appendForkStep(step, callback));
+        return submitStep((store, eventTimeMs, callback) -> store.appendForkStep(step, callback));
     }
 
-    private CompletableFuture<AppendResult> submitStep(BiConsumer<SiteStore, Consumer<AppendResult>> step) {
+    private CompletableFuture<AppendResult> submitStep(StepAppender step) {
         return submitEntry(new Entry(null, step, System.nanoTime(), new CompletableFuture<>()));
     }
 
@@ -145,7 +149,8 @@ final class IngestQueue implements BatchSink {
             appendedEntries.add(entry);
             EventBatch batch = entry.batch();
             if (batch == null) {
-                requireNonNull(entry.mergeStep()).accept(store, result -> completeEntry(entry, result));
+                requireNonNull(entry.mergeStep())
+                        .appendStep(store, eventTimeMs, result -> completeEntry(entry, result));
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());
