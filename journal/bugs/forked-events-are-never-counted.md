@@ -21,6 +21,9 @@ crashes, a third copy and a merge in the wrong direction harmless. Segments that
 | A shipper cancels a sequence at one process, and sends its lines as the next one. So two bodies under one sequence do not prove two batches | That batch and the producer's later ones are refused |
 | The replaced process runs on without traffic, its windows empty, and the spill of their keys changes the key ids | Expired keys start no spill while a site without mirrors does not report |
 
+A model testing it found two more. The command's own recovery deleted a replaced segment that a stop had left before its rename, and then refused everything. A receiver that had lost a ranking's
+labels left that ranking out without a message. Both are fixed. A restart of the replaced process in that same second still deletes the segment.
+
 **Designs that I dropped.** Subtracting the state at the fork needs that state, and cannot remove retries. A journal of whole batches would double every
 site's writes, because events are at risk before an outage is detected. Keeping the key table across a spill would keep a deleted ranking's keys.
 

@@ -192,7 +192,7 @@ final class ForkEncoder {
         if (batch.refusal() != null) {
             return batch.refusal();
         }
-        for (RankingCounts ranking : listRankings()) {
+        for (RankingCounts ranking : listRankings(batch)) {
             ForkStep.Ranking counts = batch.rankings().get(ranking.getRankingId());
             if (counts == null
                     || !RankingDefinition.fromBytes(counts.definition()).countsSameEvents(ranking.getDefinition())) {
@@ -211,7 +211,7 @@ final class ForkEncoder {
             writeNumbers(output, senders, Sender.forSource(range.source()), range.start() + 1, range.end());
         }
         LogRecords.writeWatermarkIncrement(output, batch.origin().getRecordCount());
-        for (RankingCounts ranking : listRankings()) {
+        for (RankingCounts ranking : listRankings(batch)) {
             ForkStep.Ranking counts = requireNonNull(batch.rankings().get(ranking.getRankingId()));
             Window window = ranking.getDefinition().window();
             List<MergeStep.Chunk> parts = counts.chunks().isEmpty()
@@ -259,10 +259,12 @@ final class ForkEncoder {
         return new ProducerState(senders.getState(Sender.forProducer(producerId)));
     }
 
-    private List<RankingCounts> listRankings() {
+    /** A ranking whose labels the site has lost takes the batches that were saved with them. */
+    private List<RankingCounts> listRankings(ForkStep.Batch batch) {
         return state.getCounts().getRankings().stream()
                 .filter(ranking -> !ranking.isStopped())
-                .filter(state::isSelectedBy)
+                .filter(ranking ->
+                        state.isSelectedBy(ranking) || batch.rankings().containsKey(ranking.getRankingId()))
                 .toList();
     }
 

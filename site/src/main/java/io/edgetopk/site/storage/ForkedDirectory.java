@@ -73,8 +73,8 @@ public final class ForkedDirectory {
      */
     public static ForkStep.Totals mergeInto(Disk disk, Receiver receiver) throws IOException {
         StoreSettings settings = StoreSettings.forMemoryLimit(StoreSettings.DEFAULT_MEMORY_LIMIT_BYTES);
-        try (LoggedState logged =
-                LoggedState.recover(new StoreDirectory(disk, Runnable::run), new PageMemory(), settings)) {
+        try (LoggedState logged = LoggedState.recover(
+                new StoreDirectory(disk, Runnable::run), new PageMemory(), settings, /* keepsSegments= */ true)) {
             return new ForkedDirectory(logged, receiver).sendBatches();
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
@@ -16,13 +17,16 @@ import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
+import io.edgetopk.site.storage.log.WriteAheadLog;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 final class ForkMergeTest {
@@ -255,6 +259,37 @@ final class ForkMergeTest {
             assertThat(copy.store.getWatermark()).isEqualTo(5);
             assertThat(List.of("shared", "a", "b", "c", "d")).allMatch(key -> copy.getCount(key) == 1);
         }
+    }
+
+    @Test
+    void readsTheSegmentsThatAStopHasLeftBeforeTheirRename() throws IOException {
+        StoreFixture site = takeOver();
+        fillSegments(original);
+        assertThat(listRetainedNames(original)).isNotEmpty();
+        for (String name : listRetainedNames(original)) {
+            original.disk.renameFile(name, name.replace(RetainedSegments.PREFIX, WriteAheadLog.PREFIX));
+        }
+
+        assertThat(merge(original, site)).isEqualTo(new ForkStep.Totals(400, 0, Map.of(), false));
+    }
+
+    @Test
+    void rankingWhoseLabelsTheSiteHasLostGetsTheEventsThatWereSavedWithThem() throws IOException {
+        var region = new TreeMap<>(Map.of("region", "eu"));
+        RankingCatalog catalog = RankingCatalog.INITIAL.withRanking(
+                9, "eu", new RankingDefinition(RecordProjection.KEY, Window.ALL, 9, false, region), START_MS);
+        int rankingId = catalog.findEntry("eu").orElseThrow().id();
+        var unlabelled = new Registration(1, 1, false, 1, catalog, Labels.NONE, Set.of(rankingId));
+        original.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog, region, Set.of()));
+        original.finishTasks();
+        StoreFixture site = takeOver();
+        site.store.saveRegistrationAndSync(unlabelled);
+        sendBatch(original, "p", 2, "a");
+        original.store.saveRegistrationAndSync(unlabelled);
+        sendBatch(original, "p", 3, "b", "c");
+
+        assertThat(merge(original, site)).isEqualTo(new ForkStep.Totals(3, 0, Map.of(), false));
+        assertThat(site.store.sealCut(rankingId, 0).getCoverage().total()).isOne();
     }
 
     @Test
