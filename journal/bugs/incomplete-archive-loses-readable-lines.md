@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `VanishedFileTest.shipsTheReadableLinesOfAnIncompleteArchive`.
+
+**A bug of the fix,** found by a model testing it: the comparison of fingerprints still dropped those bytes, so an archive with under 1 KiB of them passed for a new generation. It keeps them too
+(`incompleteArchiveWithLessThanAFingerprintOfShippedLinesIsNotNew`).

@@ -33,3 +33,6 @@ tools do not have them. The hello, `Open`, the snapshot and the registration of 
 
 **Tests.** `LabelChangeTest`, `PeriodCloserTest`, the simulator's P2 and P3, the promise check's `labels`, and the scenarios `regional-rankings`,
 `labels-lost-with-unreported-events` and `former-member-is-merged`.
+
+**A bug of the fix,** found by a model testing it: a merge counted as complete only once the receiver had reported it in its retained rankings too, to which no merge adds. The inner site of two nested merges
+thus stayed active after a rebuild (the scenario `nested-merge-into-former-member`).

@@ -19,6 +19,6 @@ was read or in the 5 s before (`PauseDetector`). The cost is that admin commands
 
 **At a site.** `mirrors skip` had no check at all. It now has both, made once the writer thread is responsive (`MirrorApiTest`). A merge's steps have none: a late step is one whose reply was lost.
 
-**Limits.** A request that a proxy or the network itself delays cannot be told from a new one. A pause between the check and the submission is not detected.
+**Limits.** A request that a proxy or the network itself delays cannot be told from a new one (`operator/delayed-command-runs-after-its-timeout` in `checks/known-bugs`). A pause between the check and the submission is not detected.
 
 **Test.** `AdminApiTest.doesNotRunACommandWhoseClientClosedTheConnectionDuringAPause`.

@@ -115,6 +115,8 @@ record ClosingPeriod(
         return Stream.of(status.answer(), status.reachableAnswer())
                 .filter(Objects::nonNull)
                 .max(Comparator.<Answer>comparingLong(answer -> countReported(answer, activeIds::contains))
+                        // Such a proof does not advance while those sites are away.
+                        .thenComparing(answer -> answer.blockedReason() != Answer.BlockedReason.UNREACHABLE_SITES)
                         .thenComparingLong(answer -> countReported(answer, id -> true)))
                 .map(proved -> createAnswer(
                         proved,

@@ -148,6 +148,28 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     }
 
     @Test
+    void proofThatALostSiteBlocksYieldsToTheOneOverTheReachableSites() {
+        states.closing = createClosing(0, true);
+        Answer.Site first = createSite("s1", ACTIVE, START_MS);
+        Answer.Site lost = createSite("s2", ACTIVE, START_MS);
+        Answer.Site returned = createSite("s3", ACTIVE, START_MS);
+        states.sites = List.of(first, lost, returned);
+        states.closingSites = List.of(first, lost, createSite("s3", ACTIVE, 0));
+        states.reachableClosingSites = List.of(first, returned);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(states.current
+                        .closings()
+                        .get("r")
+                        .findAnswer(states.current.rankings().get("r"))
+                        .orElseThrow()
+                        .awaitedSites())
+                .containsExactly("s2");
+    }
+
+    @Test
     void siteThatIsResetInARebuildDoesNotSkipTheOpenPeriod() {
         states.closing = createClosing(0, false);
         states.wireVersion = 1;

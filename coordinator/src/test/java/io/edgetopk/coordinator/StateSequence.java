@@ -40,6 +40,9 @@ final class StateSequence {
     /** Those of its proof over the reachable sites, if that differs. */
     List<Answer.Site> reachableClosingSites;
 
+    /** Whether the proof over all sites then waits for an unreachable one. */
+    boolean isProofBlocked;
+
     static Answer.Site createSite(String id, Answer.SiteState state, long windowStartMs) {
         return new Answer.Site(id, 1, 1, false, true, state, 0, false, 0, 1, windowStartMs, null, 0);
     }
@@ -99,27 +102,28 @@ final class StateSequence {
     }
 
     private RankingStatus createStatus(long version, List<Answer.Site> listed, List<Answer.Site> reachable) {
-        Answer answer = isRosterComplete ? createAnswer(version, listed) : null;
+        Answer answer =
+                isRosterComplete ? createAnswer(version, listed, isProofBlocked && !listed.equals(reachable)) : null;
         return new RankingStatus(
                 1,
                 definition,
                 START_MS,
                 answer,
-                createAnswer(version, reachable),
+                createAnswer(version, reachable, false),
                 answer,
                 answer,
                 EventCounts.ZERO,
                 true);
     }
 
-    private static Answer createAnswer(long version, List<Answer.Site> listed) {
+    private static Answer createAnswer(long version, List<Answer.Site> listed, boolean isBlocked) {
         return new Answer(
                 version,
                 1,
-                Answer.Status.LIVE,
+                isBlocked ? Answer.Status.BLOCKED : Answer.Status.LIVE,
                 START_MS + version,
                 List.of(),
-                null,
+                isBlocked ? Answer.BlockedReason.UNREACHABLE_SITES : null,
                 List.of(),
                 listed,
                 List.of(),

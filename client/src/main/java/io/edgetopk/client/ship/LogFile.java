@@ -234,11 +234,16 @@ final class LogFile implements Closeable {
 
     /** Returns fewer than {@code length} characters if the content ends, or is corrupt, before that. */
     private String readText(long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        int end = 0;
         try (InputStream content = openContent(offset)) {
-            return new String(content.readNBytes(length), ISO_8859_1);
+            for (int count = 0; count >= 0 && end < length; end += Math.max(count, 0)) {
+                count = content.read(bytes, end, length - end);
+            }
         } catch (InvalidContentException e) {
-            return "";
+            // The bytes before the corruption identify the file.
         }
+        return new String(bytes, 0, end, ISO_8859_1);
     }
 
     private InputStream openContent(long offset) throws IOException {

@@ -251,6 +251,22 @@ class VanishedFileTest extends ShipTestBase {
     }
 
     @Test
+    void incompleteArchiveWithLessThanAFingerprintOfShippedLinesIsNotNew() throws IOException {
+        log.append(A + B);
+        assertFollowed(A + B);
+        log.rotateByRename();
+        log.append(C);
+        assertFollowed(A + B + C);
+        follower.close();
+        log.writePartialArchive(".1", ".2.gz");
+        Files.delete(log.getPath(".1"));
+        Files.move(log.getPath(""), log.getPath(".1"));
+        log.append("");
+
+        assertFollowed(A + B + C);
+    }
+
+    @Test
     void shipsTheReadableLinesOfAnIncompleteArchive() throws IOException {
         log.append(A);
         assertFollowed(A);

@@ -376,6 +376,8 @@ public final class MergeRegistry {
         return rankings.catalog.entries().stream()
                 .filter(entry -> log.rankings().containsKey(entry.getCountsId()))
                 .filter(entry -> entry.definition().selectsSite(labels))
+                .filter(entry ->
+                        receiver.hasUnknownLabels() || entry.definition().selectsSite(receiver.getLabels()))
                 .map(entry -> rankings.get(entry.id()))
                 .filter(ranking -> ranking.selectsSite(receiver))
                 .map(ranking -> ranking.getSite(receiver.id).certificate.coverage())
