@@ -5,7 +5,7 @@
 **Cause.** Each replica stores the first final answer that it applies, and replicas compare their files by time alone. A snapshot that is taken after the proof and before the period's
 transition has a later version, with other watermarks. That interval is one commit, or 5 s after an election.
 
-**Fix.** A replica whose snapshot has a final answer stores it only after it has merged its peers' files, so theirs is kept. Deferring every final answer in this way was considered,
+**Fix.** A replica whose snapshot has a final answer stores it only if it leads, and after it has merged its peers' files, so theirs is kept. Deferring every final answer in this way was considered,
 but would let one unreadable file of a peer stop all periods.
 
 **Cost.** If that replica leads, the period's transition waits for the copy.

@@ -249,6 +249,11 @@ public final class CoordinatorServer implements Closeable {
         }
 
         @Override
+        public void requestHistoryCopy() {
+            answerHistory.markIncomplete();
+        }
+
+        @Override
         public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
             return new PeriodHistory(answerHistory).addAnswer(ranking, answer);
         }

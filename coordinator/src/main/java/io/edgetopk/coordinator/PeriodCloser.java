@@ -46,6 +46,9 @@ final class PeriodCloser {
         /** Returns whether this replica has the final answers that its peers had stored when it last skipped entries. */
         boolean isHistoryCopied(PublishedRanking ranking);
 
+        /** Makes this replica merge its peers' files again. */
+        void requestHistoryCopy();
+
         CompletableFuture<?> proposeCommand(byte[] command);
 
         /** Completes once the answer is durable. */
@@ -56,16 +59,27 @@ final class PeriodCloser {
     private static final class Attempt {
         final long startedAtMs;
 
-        /** The first that was proved, which every replica stores, however often its write fails. */
+        /** The first that this replica has seen. */
         Optional<PeriodAnswer> finalAnswer = Optional.empty();
 
         Optional<CompletableFuture<?>> finalWrite = Optional.empty();
 
-        /** The peers have then stored an earlier version, and a time that has an answer keeps it. */
-        boolean isFinalInSnapshot;
-
         Attempt(long startedAtMs) {
             this.startedAtMs = startedAtMs;
+        }
+
+        boolean isStored() {
+            return finalWrite
+                    .filter(write -> write.isDone() && !write.isCompletedExceptionally())
+                    .isPresent();
+        }
+
+        /** A write in progress asks for the copy itself if it fails. */
+        boolean needsCopy() {
+            return finalAnswer.isPresent()
+                    && finalWrite
+                            .map(CompletableFuture::isCompletedExceptionally)
+                            .orElse(true);
         }
     }
 
@@ -97,6 +111,10 @@ final class PeriodCloser {
             }
             next.ifPresent(window -> changes.put(ranking.name(), window));
             storeAbandonedPeriod(previous, current, ranking);
+        }
+        attempts.keySet().removeAll(nextAttempts.keySet());
+        if (attempts.values().stream().anyMatch(Attempt::needsCopy)) {
+            environment.requestHistoryCopy();
         }
         attempts = nextAttempts;
         if (!changes.isEmpty()
@@ -150,12 +168,13 @@ final class PeriodCloser {
     private Optional<Window.Closing> advanceDuePeriod(
             AppliedState state, PublishedRanking ranking, ClosingPeriod closing, Attempt attempt, long monotonicMs) {
         if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)) {
-            if (attempt.finalAnswer.isEmpty()) {
-                attempt.finalAnswer = closing.findAnswer(ranking).filter(PeriodAnswer::isFinal);
-                attempt.isFinalInSnapshot = state.isFromSnapshot() && attempt.finalAnswer.isPresent();
-            }
+            boolean isFirstProof = attempt.finalAnswer.isEmpty() && !state.isFromSnapshot();
+            attempt.finalAnswer =
+                    attempt.finalAnswer.or(() -> closing.findAnswer(ranking).filter(PeriodAnswer::isFinal));
+            // A snapshot can have a later proof than the peers', so only the leader writes late, and after copying
+            // theirs.
             attempt.finalWrite = attempt.finalAnswer
-                    .filter(unused -> !attempt.isFinalInSnapshot || environment.isHistoryCopied(ranking))
+                    .filter(unused -> isFirstProof || (environment.isLeader() && environment.isHistoryCopied(ranking)))
                     .map(answer -> environment.storeAnswer(ranking, answer));
         }
         if (state.clock().findTimeMs().isEmpty()) {
@@ -164,12 +183,10 @@ final class PeriodCloser {
         long nowMs = state.clock().findTimeMs().getAsLong();
         Window.Closing window = closing.window();
         Window.Closing next = createClosing(window.calendar(), window.getEndMs(), nowMs);
-        boolean isStored = attempt.finalWrite
-                .filter(write -> write.isDone() && !write.isCompletedExceptionally())
-                .isPresent();
         boolean isOverdue = nowMs >= window.getGraceEndMs() + retentionMs || (next.isDue() && closing.isAtLimit());
         return Optional.of(next)
-                .filter(unused -> isStored || (isOverdue && monotonicMs - attempt.startedAtMs >= MIN_WAIT_MS));
+                .filter(unused ->
+                        attempt.isStored() || (isOverdue && monotonicMs - attempt.startedAtMs >= MIN_WAIT_MS));
     }
 
     private void storeAbandonedPeriod(AppliedState previous, AppliedState current, PublishedRanking ranking) {

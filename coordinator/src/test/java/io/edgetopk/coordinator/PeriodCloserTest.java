@@ -38,6 +38,8 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private final List<PeriodAnswer> stored = new ArrayList<>();
     private boolean isZoneDatabaseShared = true;
     private boolean isHistoryCopied = true;
+    private boolean isLeader = true;
+    private int copyRequestCount;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -83,6 +85,29 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         isHistoryCopied = true;
         applyEntry(GRACE_END_MS + 2000);
         assertThat(stored).singleElement().matches(PeriodAnswer::isFinal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders(boolean isFromSnapshot) {
+        isLeader = false;
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("the disk is full"));
+        if (isFromSnapshot) {
+            states.restoreSnapshot(GRACE_END_MS);
+            closer.handleNewState(states.previous, states.current, GRACE_END_MS);
+        } else {
+            applyEntry(GRACE_END_MS);
+        }
+        stored.clear();
+        applyEntry(GRACE_END_MS + 1000);
+        assertThat(stored).isEmpty();
+        assertThat(copyRequestCount).isZero();
+
+        states.closing = createClosing(HOUR_MS, false);
+        applyEntry(GRACE_END_MS + 2000);
+        assertThat(copyRequestCount).isOne();
     }
 
     @Test
@@ -287,7 +312,12 @@ class PeriodCloserTest implements PeriodCloser.Environment {
 
     @Override
     public boolean isLeader() {
-        return true;
+        return isLeader;
+    }
+
+    @Override
+    public void requestHistoryCopy() {
+        copyRequestCount++;
     }
 
     @Override
