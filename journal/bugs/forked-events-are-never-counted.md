@@ -24,6 +24,9 @@ crashes, a third copy and a merge in the wrong direction harmless. Segments that
 A model testing it found two more. The command's own recovery deleted a replaced segment that a stop had left before its rename, and then refused everything. A receiver that had lost a ranking's
 labels left that ranking out without a message. Both are fixed. A restart of the replaced process in that same second still deletes the segment.
 
+That model also showed that a silent partition keeps the session for 8 s or more, in which expired keys still start a spill, and the merge is refused. A confirmation before each such spill would narrow
+that, and not close it: the fork can be up to a tick before the partition, and so before a confirmed spill.
+
 **Designs that I dropped.** Subtracting the state at the fork needs that state, and cannot remove retries. A journal of whole batches would double every
 site's writes, because events are at risk before an outage is detected. Keeping the key table across a spill would keep a deleted ranking's keys.
 
