@@ -319,7 +319,7 @@ final class CursorMatcher {
                         || (listing.hasBirthTimes() && file.createdNs() == cursor.createdNs()));
     }
 
-    private boolean preservesOrder(int index, FileStatus file) {
+    boolean preservesOrder(int index, FileStatus file) {
         if (index == liveIndex || cursors.get(index).kind() == Kind.MISSING) {
             return true;
         }

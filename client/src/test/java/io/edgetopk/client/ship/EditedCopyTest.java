@@ -50,6 +50,23 @@ class EditedCopyTest extends ShipTestBase {
         assertFollowed(A + B);
     }
 
+    /** logrotate's {@code renamecopy} fills {@code .1} after the live file is new, and then deletes the oldest file. */
+    @Test
+    void newestRotationIsNoEditOfADeletedOlderOne() throws IOException {
+        for (String lines : new String[] {A, B}) {
+            log.append(lines);
+            follower.pollUntilIdle();
+            log.rotateByRename();
+        }
+        log.append("live\n");
+        assertFollowed(A + B + "live\n");
+        follower.close();
+        Files.delete(log.getPath(".2"));
+        Files.move(log.getPath(".1"), log.getPath(".2"));
+        log.appendTo(".1", C);
+        assertFollowed(A + B + C + "live\n");
+    }
+
     @Test
     void stopsAtARewrittenFileThatHadUnshippedLines() throws IOException {
         log.append(A);
