@@ -31,5 +31,5 @@ that ranking and delays its final answers. Leaving once a window is empty was no
 `first` and `watermark` no longer suffice to recount such a site: the checkers also need the labels of the process that saved each batch, and the load
 tools do not have them. The hello, `Open`, the snapshot and the registration of version 4 have one more list. A site of release 0.3 still deletes its counts.
 
-**Tests.** `LabelChangeTest`, `PeriodCloserTest`, the simulator's P2 and P3, the promise check's `labels`, and the scenarios `regional-rankings`,
+**Tests.** `LabelChangeTest`, `CurrentViewIT`, `PeriodCloserTest`, the simulator's P2 and P3, the promise check's `labels`, and the scenarios `regional-rankings`,
 `labels-lost-with-unreported-events` and `former-member-is-merged`.

@@ -131,9 +131,14 @@ class CurrentViewIT {
         assertThat(answer.ranking())
                 .containsExactly(
                         new TopK.Entry(1, "/a", 5, 5), new TopK.Entry(2, "/b", 4, 4), new TopK.Entry(3, "/c", 1, 1));
-        assertThat(answer.sites())
-                .extracting(site -> site.state() + " " + site.first() + ".." + site.watermark())
-                .containsExactly("ACTIVE 1..3", "RETIRED 1..4", "ACTIVE 58..60");
+        awaitCondition()
+                .untilAsserted(() -> assertThat(reader.getCurrent().sites())
+                        .extracting(site -> site.state() + " " + site.first() + ".." + site.watermark())
+                        .containsExactly("ACTIVE 1..3", "ACTIVE 1..104", "ACTIVE 58..60"));
+
+        restartInRegion("s2", "asia");
+        cluster.addEvents("s2", Map.of("/b", 10));
+        assertThat(waitForTotal(reader, 20).ranking()).startsWith(new TopK.Entry(1, "/b", 14, 14));
         awaitCondition().until(() -> reader.getCurrent().status() == TopK.Status.LIVE);
         assertThat(runCommand("rankings", "list")).containsPattern("asia .* all +region=asia");
 
