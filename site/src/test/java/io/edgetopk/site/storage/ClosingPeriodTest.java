@@ -136,6 +136,7 @@ class ClosingPeriodTest {
         commitEvents(List.of(new StoreModel.Event("a", null, 5, START_MS)), START_MS);
         commitEvents(List.of(new StoreModel.Event("a", null, 70, START_MS + HOUR_MS)), START_MS + HOUR_MS);
         openStore(2);
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
         commitEvents(List.of(new StoreModel.Event("a", null, 1, START_MS)), START_MS);
         commitEvents(List.of(new StoreModel.Event("a", null, 900, START_MS)), START_MS + HOUR_MS + GRACE_MS);
         setClosing(START_MS, true);

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Registration;
 import java.io.IOException;
 import java.time.ZoneOffset;
@@ -73,6 +74,7 @@ final class LabelChangeTest {
         var receiver = new StoreFixture(DEFAULT_SETTINGS, 2);
         restartWithLabels(receiver, REGION);
         restartWithLabels(receiver, hasLabels ? REGION : OTHER_REGION);
+        receiver.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
 
         try (RetiredDirectory directory = RetiredDirectory.open(source.disk)) {
             directory.mergeInto(
