@@ -30,6 +30,9 @@ public final class CoordinatorEnd extends LinkEnd {
     private long offeredAtMs = NEVER;
     private long startedAtMs;
 
+    /** When the first test of the offer arrived, if that was so late that the site may have repeated it. */
+    private long lateTestAtMs = NEVER;
+
     private long expectedAtMs;
     private long nextTickMs = NEVER;
     private long replyAwaitedSinceMs = NEVER;
@@ -54,6 +57,7 @@ public final class CoordinatorEnd extends LinkEnd {
             installKeys(new DatagramCodec(offer, true));
             writeStream(new Packet(Kind.OFFER, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
             offeredAtMs = nowMs;
+            lateTestAtMs = NEVER;
             nextOfferMs = nowMs + offerIntervalMs;
             offerIntervalMs = Math.min(2 * offerIntervalMs, MAX_OFFER_INTERVAL_MS);
         }
@@ -123,9 +127,16 @@ public final class CoordinatorEnd extends LinkEnd {
         if (packet.kind() == Kind.OFFER || packet.kind() == Kind.CLOSE) {
             throw new MalformedDataException("a site must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.START) {
+            if (lateTestAtMs != NEVER) { // The response to that test and START are one round trip too.
+                timeout.addSample(Math.min(nowMs - lateTestAtMs, ResponseTimeout.INITIAL_MS));
+            }
             startDatagrams(nowMs);
         } else if (isDatagram && offeredAtMs != NEVER) {
-            timeout.addSample(nowMs - offeredAtMs);
+            if (nowMs - offeredAtMs < ResponseTimeout.INITIAL_MS) {
+                timeout.addSample(nowMs - offeredAtMs);
+            } else {
+                lateTestAtMs = nowMs;
+            }
             offeredAtMs = NEVER;
         }
         if (hasDeliveredFrame) {

@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 final class ResponseTimeout {
     /** Exceeds the round trip of a geostationary satellite link. */
-    private static final long INITIAL_MS = 700;
+    static final long INITIAL_MS = 700;
 
     private static final int SAMPLE_COUNT = 16;
     private static final long MARGIN_MS = 30;

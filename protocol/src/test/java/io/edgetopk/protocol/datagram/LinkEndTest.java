@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LinkEndTest {
     /** The way to the coordinator, the margin of its timeout, and one round trip. */
@@ -93,6 +94,16 @@ final class LinkEndTest {
         link.coordinator.blockDatagrams(false);
         assertThat(link.runTicks(402)).isEqualTo(ONE_WAY_MS);
         assertThat(link.siteEnd.usesDatagrams()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void lostPathTestsDoNotDelayTheFirstRepairs(int lostCount) {
+        var newLink = new LinkPair();
+        newLink.site.datagramDelaysMs =
+                () -> newLink.site.sentDatagrams.size() == lostCount + 1 ? List.of(ONE_WAY_MS) : List.of();
+        assertThat(newLink.runTicks(20)).isEqualTo(REPAIR_MS);
+        assertThat(newLink.coordinatorEnd.usesDatagrams()).isFalse();
     }
 
     @Test
