@@ -58,8 +58,8 @@ final class SimulatedProducer {
     }
 
     /**
-     * Abandons the batches after {@code watermark}, which a restart has lost, if a wrong clock gave them their time. A
-     * real site would give them a new one, which the expected log cannot follow.
+     * Abandons the batches after {@code watermark}, which were deferred, refused or lost in a restart, if a wrong clock gave
+     * them their time. A real site takes the time at each append, which the expected log cannot follow.
      */
     void abandonMistimedBatches(long watermark) {
         boolean hasMistimedBatch = pending.stream()

@@ -141,6 +141,7 @@ abstract class SimulatedSite extends StorageServer {
 
     private void scheduleCommit(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
         process.schedule(random.nextLong(isMerging() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs), () -> {
+            producer.abandonMistimedBatches(store.getWatermark());
             boolean acceptsEvents = node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
             knowsTrueTime |= acceptsEvents && node.hasLeader() && context.clocks.areRightSince(getId(), servingSinceUs);
             for (int i = acceptsEvents && producing && maxBatchSize > 0 ? random.nextInt(1, 3) : 0; i > 0; i--) {
