@@ -34,6 +34,11 @@ allowance too early. Three runs still fail, in checks that did not change:
 | Two | An idle site sent 6 reports in 6 s, for rounds of a ranking at its limit. `KnownIdleMessagesTest` |
 | One | A site's change of labels was confirmed only during the changes of the catalog, 15 s after the recovery, and restarted its session there. The cause was not traced |
 
+Two later runs with 6 reports, among 1,000 with a small limit, were traced. The watch list was full and the ranking `blocked`, and the planner's
+next review, 6 s later, found two more rounds on the same counts. In one of them a truncated plan had ended a proof after the last event.
+*Wrong guess:* the 5 s between two releases of watched keys. *Tried and undone:* a review as soon as the counts rest. It silenced one
+of the two runs, and changed none of 300 streams of `KnownIdleMessagesTest`. The bug stays open, and the check is unchanged.
+
 ## Left as they were
 
 | Allowance | Reason |
