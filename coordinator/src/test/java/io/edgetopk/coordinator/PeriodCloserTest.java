@@ -38,6 +38,8 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private final List<PeriodAnswer> stored = new ArrayList<>();
     private boolean isZoneDatabaseShared = true;
     private boolean isHistoryCopied = true;
+    private boolean isLeader = true;
+    private int copyRequestCount;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -83,6 +85,29 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         isHistoryCopied = true;
         applyEntry(GRACE_END_MS + 2000);
         assertThat(stored).singleElement().matches(PeriodAnswer::isFinal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders(boolean isFromSnapshot) {
+        isLeader = false;
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("the disk is full"));
+        if (isFromSnapshot) {
+            states.restoreSnapshot(GRACE_END_MS);
+            closer.handleNewState(states.previous, states.current, GRACE_END_MS);
+        } else {
+            applyEntry(GRACE_END_MS);
+        }
+        stored.clear();
+        applyEntry(GRACE_END_MS + 1000);
+        assertThat(stored).isEmpty();
+        assertThat(copyRequestCount).isZero();
+
+        states.closing = createClosing(HOUR_MS, false);
+        applyEntry(GRACE_END_MS + 2000);
+        assertThat(copyRequestCount).isOne();
     }
 
     @Test
@@ -145,6 +170,28 @@ class PeriodCloserTest implements PeriodCloser.Environment {
             assertThat(answer.isFinal()).isTrue();
             assertThat(answer.answer().excludedSites()).containsExactly("s3");
         });
+    }
+
+    @Test
+    void proofThatALostSiteBlocksYieldsToTheOneOverTheReachableSites() {
+        states.closing = createClosing(0, true);
+        Answer.Site first = createSite("s1", ACTIVE, START_MS);
+        Answer.Site lost = createSite("s2", ACTIVE, START_MS);
+        Answer.Site returned = createSite("s3", ACTIVE, START_MS);
+        states.sites = List.of(first, lost, returned);
+        states.closingSites = List.of(first, lost, createSite("s3", ACTIVE, 0));
+        states.reachableClosingSites = List.of(first, returned);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(states.current
+                        .closings()
+                        .get("r")
+                        .findAnswer(states.current.rankings().get("r"))
+                        .orElseThrow()
+                        .awaitedSites())
+                .containsExactly("s2");
     }
 
     @Test
@@ -265,7 +312,12 @@ class PeriodCloserTest implements PeriodCloser.Environment {
 
     @Override
     public boolean isLeader() {
-        return true;
+        return isLeader;
+    }
+
+    @Override
+    public void requestHistoryCopy() {
+        copyRequestCount++;
     }
 
     @Override
