@@ -1,0 +1,31 @@
+# Third review of the tests that changed for 0.4.0
+
+A model that wrote none of them read every change to an existing test, check or guarantee between d8cf40e and 3b736cd, and the tests
+of a9a3bf7, d8cf40e, 275930b and 83c1905. A row that names no run was only read.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `Liveness`, deadlines | A low entry limit adds 3 s, where it gave 30 s. Most waits after a removal or the last event have 5 s | Stricter, but **weaker** (1) in two places. A wait of 30 s has 33 s at a low limit, and the last events have two waits in a row, up to 66 s for 30 s |
+| `Liveness.hasRecentLowLimit` | The allowance lasts 5 s after a deletion has made the limit sufficient | Stricter within that check, which was skipped. **Weaker** (2) in the next phase, which had no allowance. In a run with 1 and 2 corrected, seeds 1 to 200 passed |
+| Script `flood-exceeds-site-memory-limit` | Deleted with the fix | **Weaker** (3). `HeapAccountingTest` supplies the heap's size itself, so no test measures a process or notices if `SiteCommand` omits `withProcessHeap`. In a run the script passed, with 1,041 MiB |
+| Script `label-loss-drops-events-from-final-answer` | Deleted with the fix | **Weaker** (4). `LabelChangeTest` checks the site's counts of the period, and no test the final answer. In a run the script passed |
+| The README's row on restored coordinators | "Every replica" for "the only replica or a majority" | **Weaker** (5). A restored majority still loses confirmed commands |
+| `view_rules.py` | Exempts a site from the end of its outage until its next report | Weaker, with a reason: P4 covers reachable sites. The next healthy interval ends the exemption, and a planted error tests its end |
+| P2, `ExpectedLog`, `TestSite`, `label_rules.py` | Leave out events that a site saved without the labels | Weaker in form, as `first` and `watermark` no longer suffice for a recount. No such event was ever counted, and the excuses for a new `first` and a blocked answer are gone |
+| `docs/rankings.md`, a site that is cut off at a creation | Only events after the command's end are flagged | Weaker in wording. The deleted scripts measured from the same moment, which is now 5 s later |
+| The other guarantees | A fork can be merged; 503 for 10 s after a restart of every replica | Stronger. The second costs availability |
+| `PlantedBugTest` | d8cf40e made every fault a rollback. A scripted history then replaced the search | The first changed the workload to pass. The script is as strict: it requires P3 with the bug and `log_lost` without, and `plant-bugs` still plants it under random faults |
+| `ClockHistory`, `SiteMerge`, `IdleMessageCheck`, `RankingInvariants` | Fewer excuses for times, blocks and idle rounds; a flag is allowed until a merge's time | Stricter. The new allowance is the fix's cost, and the simulator checks the time at which it ends |
+| `SimulatedSite` (83c1905) | Abandons an unsaved batch with a wrong time before each commit | As strict: a real site takes the time at the append, and no check changed |
+| `power_faults.py` | A fault must hold a sync, within 90 s; four segment losses for two | Stricter. The earlier 30 s could not fail |
+| `period_rules.py` and the other promise checks | A retired site may be excluded; shared methods | As strict: only the new scenario records such a retirement |
+| The two label scenarios, `CurrentViewIT` | A site without the labels stays active | Stricter. The old values asserted the lost events. `CurrentViewIT` needs 275930b |
+| `site-given-up-in-rebuild.txt`, `GoldenFormatTest`, the golden files | A new generation; new fields | As strict. Only files of the unreleased version 4 changed |
+| `HttpServerTest`, `MembershipTest`, `PeriodCloserTest`, `VanishedFileTest` | More cases and assertions | Stricter. The half that `HttpServerTest` lost asserted the bug |
+| `SnapshotTransferTest`, `MirrorCapacityTest`, `MergeTest`, `DirectoryLinkTest`, other tests and fixtures | A literal for a constant, batch times, signatures and shared methods | As strict, with the same workloads and assertions |
+| `ArchitectureTest`, the coordinator's `DroppedConnectionTest`, `ProgressWatchdogTest` (a9a3bf7) | The second review's corrections; one more argument | Stricter |
+| The two deleted scripts of late adoptions | | Covered in parts: `CoordinatorServerTest` has the wait, `NewRankingTest` the late catalog, and `AdoptionGapsTest` the flag |
+| The nine other deleted or replaced scripts | | Each symptom has a test: `ForkIT`, `ClosedPeriodIT`, `MergedSitePeriodTest`, `regional-rankings.txt`, `label-loss-in-exact-ranking.txt`, `MirrorCapacityTest`, `BatchBuilderTest`, `HttpServerTest` and `ShipAndTopIT` |
+| The README's known issues | | By a script: each of the 34 rows names a test that exists, and each of the 40 cases has a row. No row has the [slow fallback from UDP](bugs/slow-fallback-when-udp-ends-at-once.md), or the [gap that a leader's clock hides](bugs/adoption-gaps-were-misjudged.md) (6) |
+
+`.ci/run` did not change.
