@@ -90,13 +90,14 @@ final class Liveness {
     /** P1: waits until no batch is pending and the answers cover every acknowledged one. */
     void waitUntilEverythingIsCounted() {
         List<SimulatedSite> sites = context.getRunningSites();
+        long deadlineUs = context.scheduler.getNowUs() + RECOVERY_TIMEOUT_US;
         waitUntil(
                 "the acknowledgement of every batch",
                 RECOVERY_TIMEOUT_US,
                 () -> sites.stream().noneMatch(SimulatedSite::hasPendingBatches));
         waitUntil(
                 "an answer with every acknowledged event",
-                getProgressTimeoutUs(),
+                Math.min(getProgressTimeoutUs(), deadlineUs - context.scheduler.getNowUs()),
                 () -> holdsForAll(ranking -> findOmission(ranking, getProgressingAnswer(ranking), sites, Long.MAX_VALUE)
                         .isEmpty()));
     }
@@ -134,6 +135,7 @@ final class Liveness {
                 }
             }
         }
+        lowLimitEndUs = 0;
     }
 
     /**
@@ -213,7 +215,7 @@ final class Liveness {
 
     void waitUntil(String expectation, long timeoutUs, BooleanSupplier condition) {
         for (long elapsedUs = 0; !condition.getAsBoolean(); elapsedUs += POLL_INTERVAL_US) {
-            if (elapsedUs >= timeoutUs + getLowLimitDelayUs()) {
+            if (elapsedUs >= Math.min(timeoutUs + getLowLimitDelayUs(), Math.max(timeoutUs, RECOVERY_TIMEOUT_US))) {
                 throw new PromiseViolation(
                         "liveness: expected " + expectation + " within " + elapsedUs / MILLISECOND_US + " ms: "
                                 + context.checker.getLiveRankings().stream()
