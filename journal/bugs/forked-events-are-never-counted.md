@@ -27,6 +27,9 @@ labels left that ranking out without a message. Both are fixed. A restart of the
 That model also showed that a silent partition keeps the session for 8 s or more, in which expired keys still start a spill, and the merge is refused. A confirmation before each such spill would narrow
 that, and not close it: the fork can be up to a tick before the partition, and so before a confirmed spill.
 
+A second such model found three silent omissions, each a rule that the merge of a retired site had and this one lacked. A batch is now refused if it has a ranking that the receiver does not count,
+unless a newer catalog has deleted that. A period that the directory had closed by a shorter grace is marked. The merge also records its time, for later adoptions and for unconfirmed times; those two have no test.
+
 **Designs that I dropped.** Subtracting the state at the fork needs that state, and cannot remove retries. A journal of whole batches would double every
 site's writes, because events are at risk before an outage is detected. Keeping the key table across a spill would keep a deleted ranking's keys.
 

@@ -84,7 +84,8 @@ final class MergeCommand implements Callable<Integer> {
         totals.refusedCounts()
                 .forEach((cause, count) -> output.println(count + " events are not merged, because " + cause + "."));
         if (totals.hasLateEvents()) {
-            output.println("Some are in an hour or a day that the site has closed, so its final answer lacks them.");
+            output.println(
+                    "Some are in an hour or a day that either process had closed, so its final answer lacks them.");
         }
         if (!totals.refusedCounts().isEmpty()) {
             throw new IOException("site " + siteId + " may lack events of " + directory + ": keep the directory");

@@ -71,7 +71,8 @@ final class IngestQueue implements BatchSink {
     }
 
     CompletableFuture<AppendResult> submitForkStep(ForkStep step) {
-        return submitStep((store, eventTimeMs, callback) -> store.appendForkStep(step, callback));
+        return submitStep(
+                (store, eventTimeMs, callback) -> store.appendForkStep(step, eventTimeMs.getAsLong(), callback));
     }
 
     private CompletableFuture<AppendResult> submitStep(StepAppender step) {

@@ -111,9 +111,12 @@ final class CommitGroup implements SenderStates {
         addResult(new MergeEncoder(state, records).writeStep(step), callback);
     }
 
-    void addForkStep(ForkStep step, Consumer<AppendResult> callback) throws IOException {
+    void addForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback) throws IOException {
         var forkEncoder = new ForkEncoder(state, this, records);
-        addResult(forkEncoder.writeStep(step), callback);
+        addResult(forkEncoder.writeStep(step, timeMs), callback);
+        if (forkEncoder.getAddedCount() > 0) {
+            writeBatchTime(timeMs); // A window that this log adopts later lacks these events.
+        }
         recordCount += forkEncoder.getAddedCount();
     }
 

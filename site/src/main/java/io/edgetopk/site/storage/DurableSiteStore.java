@@ -144,12 +144,12 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public void appendForkStep(ForkStep step, Consumer<AppendResult> callback) {
+    public void appendForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback) {
         checkPhase(Phase.APPENDING);
         checkNoUnwrittenBatch();
         try {
             if (!refuseIfUnavailable(callback)) {
-                group.addForkStep(step, callback);
+                group.addForkStep(step, timeMs, callback);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read a sender's state", e);

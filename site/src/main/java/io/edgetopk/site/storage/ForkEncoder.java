@@ -7,6 +7,7 @@ import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
@@ -49,6 +50,10 @@ final class ForkEncoder {
     private final ChunkEncoder chunks;
     private final Map<Long, Long> endWatermarks;
     private final Map<RankingCounts, Long> addedWeights = new HashMap<>();
+
+    /** The last period that lacks events because the forked log had closed it by a shorter grace. */
+    private final Map<RankingCounts, Long> earlyClosedPanesMs = new HashMap<>();
+
     private final Map<String, Long> refusedCounts = new LinkedHashMap<>();
     private long addedCount;
     private long presentCount;
@@ -77,18 +82,23 @@ final class ForkEncoder {
         return addedCount;
     }
 
-    AppendResult writeStep(ForkStep step) throws IOException {
+    AppendResult writeStep(ForkStep step, long timeMs) throws IOException {
         if (step.logId() != state.getLogId()) {
             return new AppendResult.Refused(
                     AppendResult.Reason.MERGE_CONFLICT, "the site no longer has the log of the directory");
         }
         for (ForkStep.Batch batch : step.batches()) {
-            writeBatch(batch);
+            writeBatch(batch, step.catalogVersion());
         }
         for (RankingCounts ranking : addedWeights.keySet().stream()
                 .sorted(Comparator.comparingInt(RankingCounts::getNumber))
                 .toList()) {
             WindowDamage damage = step.damage().getOrDefault(ranking.getRankingId(), WindowDamage.NONE);
+            if (step.hasUncheckedTimes()) { // They can be too early by any amount.
+                damage = new WindowDamage(
+                        damage.mistimedFromMs(), Math.max(damage.mistimedUntilMs(), timeMs), damage.overflowEndMs());
+            }
+            damage = damage.add(new WindowDamage(0, earlyClosedPanesMs.getOrDefault(ranking, 0L), 0), 0);
             if (!damage.equals(WindowDamage.NONE)
                     && !ranking.getDefinition().window().isAllTime()) {
                 LogRecords.writeWindowDamage(output, ranking.getNumber(), damage);
@@ -118,7 +128,7 @@ final class ForkEncoder {
         return null;
     }
 
-    private void writeBatch(ForkStep.Batch batch) throws IOException {
+    private void writeBatch(ForkStep.Batch batch, int catalogVersion) throws IOException {
         ForkStep.Origin origin = batch.origin();
         int recordCount = origin.getRecordCount();
         if (recordCount == 0) {
@@ -132,7 +142,7 @@ final class ForkEncoder {
             return;
         }
         Verdict verdict = batch.sourceRanges().isEmpty() ? compareProducer(batch) : compareSources(batch);
-        String refusal = verdict.equals(Verdict.NEW) ? findRefusal(batch) : verdict.refusal();
+        String refusal = verdict.equals(Verdict.NEW) ? findRefusal(batch, catalogVersion) : verdict.refusal();
         if (refusal != null) {
             refusedCounts.merge(refusal, (long) recordCount, Long::sum);
             return;
@@ -188,9 +198,20 @@ final class ForkEncoder {
     }
 
     /** Returns why the new {@code batch} cannot be added, or null. A ranking counts every position from its first on. */
-    private @Nullable String findRefusal(ForkStep.Batch batch) {
+    private @Nullable String findRefusal(ForkStep.Batch batch, int catalogVersion) {
         if (batch.refusal() != null) {
             return batch.refusal();
+        }
+        RankingCatalog catalog =
+                state.getHistory().getRegistration().map(Registration::catalog).orElse(RankingCatalog.INITIAL);
+        for (int rankingId : batch.rankings().keySet()) {
+            if (state.getCounts().findById(rankingId).isPresent()) {
+                continue;
+            } else if (catalog.allEntries().stream().anyMatch(entry -> entry.getCountsId() == rankingId)) {
+                return "the site lacks the labels of a ranking that has counted them: restart it with those, and merge again";
+            } else if (catalog.version() <= catalogVersion) { // Otherwise the ranking is deleted.
+                return "the site has not adopted a ranking that has counted them: merge again once it is no longer stale";
+            }
         }
         for (RankingCounts ranking : listRankings(batch)) {
             ForkStep.Ranking counts = batch.rankings().get(ranking.getRankingId());
@@ -228,6 +249,13 @@ final class ForkEncoder {
                     && parts.stream()
                             .flatMapToLong(part -> Arrays.stream(part.panes()))
                             .anyMatch(pane -> pane < ranking.getWindowStartMs() || ranking.isPaneClosed(pane));
+            if (counts.closedPaneMs() > 0
+                    && window instanceof Window.Closing closing
+                    && RankingDefinition.fromBytes(counts.definition()).window() instanceof Window.Closing original
+                    && closing.calendar().graceMs() > original.calendar().graceMs()) {
+                earlyClosedPanesMs.merge(ranking, counts.closedPaneMs(), Math::max);
+                hasLateEvents = true;
+            }
             addedWeights.merge(ranking, sumWeights(counts), Long::sum);
         }
     }

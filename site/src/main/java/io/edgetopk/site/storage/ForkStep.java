@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param endWatermarks by incarnation id, where each start of the forked log ended. Only the first step has them.
  * @param gapRefusals in the first step, the batches that the forked log has refused with {@code sequence_gap}
  * @param damage by ranking id, that of the forked log's windows
+ * @param hasUncheckedTimes true if no leader has confirmed the forked log's last times
  */
 public record ForkStep(
         long logId,
+        int catalogVersion,
         Map<Long, Long> endWatermarks,
         List<GapRefusal> gapRefusals,
         Map<Integer, WindowDamage> damage,
+        boolean hasUncheckedTimes,
         List<Batch> batches) {
     private static final int MAX_RECORD_COUNT = 1 << 24;
     private static final long MAX_POSITION = 1L << 60;
@@ -79,9 +82,14 @@ public record ForkStep(
         }
     }
 
-    /** The sums of a batch's events in one ranking, by key and pane. {@code definition} is the encoded one of that ranking. */
+    /**
+     * The sums of a batch's events in one ranking, by key and pane.
+     *
+     * @param definition the encoded one of that ranking
+     * @param closedPaneMs the last period whose events are left out because the forked log had closed it, or 0
+     */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    public record Ranking(byte[] definition, EventCounts eventCounts, List<MergeStep.Chunk> chunks) {
+    public record Ranking(byte[] definition, EventCounts eventCounts, List<MergeStep.Chunk> chunks, long closedPaneMs) {
         public Ranking {
             RankingDefinition.fromBytes(definition);
             chunks = List.copyOf(chunks);

@@ -55,9 +55,11 @@ public final class ForkedDirectory {
         tail = new LogTail(logged);
         fork = receiver.saveStep(new ForkStep(
                 state.getLogId(),
+                getCatalogVersion(),
                 state.getHistory().getEndWatermarks(state.getWatermark(), Integer.MAX_VALUE),
                 tail.getGapRefusals(),
                 Map.of(),
+                false,
                 List.of()));
     }
 
@@ -162,11 +164,17 @@ public final class ForkedDirectory {
                 Map<Long, Int2LongMap> weights =
                         new TreeMap<>(batch.weights.getOrDefault(ranking.getNumber(), Map.of()));
                 Map<Long, Long> closedWatermarks = ranking.createSummary().closedWatermarks();
-                weights.keySet().removeIf(pane -> closedWatermarks.getOrDefault(pane, watermark) < watermark);
+                List<Long> closedPanes = weights.keySet().stream()
+                        .filter(pane -> closedWatermarks.getOrDefault(pane, watermark) < watermark)
+                        .toList();
+                closedPanes.forEach(weights::remove);
                 rankings.put(
                         ranking.getRankingId(),
                         new ForkStep.Ranking(
-                                ranking.getDefinition().toBytes(), eventCounts, createChunks(ranking, weights)));
+                                ranking.getDefinition().toBytes(),
+                                eventCounts,
+                                createChunks(ranking, weights),
+                                closedPanes.stream().reduce(0L, Math::max)));
             }
         }
         return rankings;
@@ -202,6 +210,13 @@ public final class ForkedDirectory {
                         .sum();
     }
 
+    private int getCatalogVersion() {
+        return state.getHistory()
+                .getRegistration()
+                .map(registration -> registration.catalog().version())
+                .orElse(0);
+    }
+
     private void sendStep() throws IOException {
         Map<Integer, WindowDamage> damage = new HashMap<>();
         for (RankingCounts ranking : state.getCounts().getRankings()) {
@@ -209,7 +224,14 @@ public final class ForkedDirectory {
                     ranking.getRankingId(),
                     ranking.getDamage().add(state.getBatchTimes().estimateDamage(), ranking.getWindowStartMs()));
         }
-        var step = new ForkStep(state.getLogId(), Map.of(), List.of(), damage, unsentBatches);
+        var step = new ForkStep(
+                state.getLogId(),
+                getCatalogVersion(),
+                Map.of(),
+                List.of(),
+                damage,
+                !state.getBatchTimes().estimateDamage().equals(WindowDamage.NONE),
+                unsentBatches);
         totals = totals.add(receiver.saveStep(step).totals());
         unsentBatches.clear();
         unsentBytes = 0;

@@ -74,8 +74,12 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      */
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
 
-    /** Like {@link #appendMergeStep} for batches of another copy of this log. A step that is saved gets {@link AppendResult.ForkSaved}. */
-    void appendForkStep(ForkStep step, Consumer<AppendResult> callback);
+    /**
+     * Like {@link #appendMergeStep} for batches of another copy of this log. A step that is saved gets {@link AppendResult.ForkSaved}.
+     *
+     * @param timeMs the present event time, which bounds the true times of those batches
+     */
+    void appendForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback);
 
     /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();

@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ForkMergeTest {
     private static final RankingDefinition ALL_KEYS = StoreFixture.createDefinition(RecordProjection.KEY, Window.ALL);
@@ -292,6 +294,57 @@ final class ForkMergeTest {
         assertThat(site.store.sealCut(rankingId, 0).getCoverage().total()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, lacks the labels", "false, has not adopted"})
+    void refusesEventsOfARankingThatTheSiteDoesNotCount(boolean hasCatalog, String cause) throws IOException {
+        var region = new TreeMap<>(Map.of("region", "eu"));
+        RankingCatalog catalog = RankingCatalog.INITIAL.withRanking(
+                9, "eu", new RankingDefinition(RecordProjection.KEY, Window.ALL, 9, false, region), START_MS);
+        original.store.saveRegistrationAndSync(
+                new Registration(1, 1, false, 1, RankingCatalog.INITIAL.withoutRanking(8, "eu")));
+        original.finishTasks();
+        StoreFixture site = takeOver();
+        var labelled = new Registration(1, 1, false, 1, catalog, region, Set.of());
+        original.store.saveRegistrationAndSync(labelled);
+        sendBatch(original, "p", 2, "a");
+        if (hasCatalog) {
+            site.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        }
+        assertRefusal(merge(original, site), 1, cause);
+
+        site.store.saveRegistrationAndSync(labelled);
+
+        assertThat(merge(original, site)).isEqualTo(new ForkStep.Totals(1, 0, Map.of(), false));
+        assertThat(site.store
+                        .sealCut(catalog.findEntry("eu").orElseThrow().id(), 0)
+                        .getCoverage()
+                        .total())
+                .isOne();
+    }
+
+    @Test
+    void periodThatTheDirectoryHasClosedByAShorterGraceIsMarked() throws IOException {
+        var hour = new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC, 0);
+        RankingCatalog catalog = RankingCatalog.INITIAL
+                .withRanking(1, "r", StoreFixture.createDefinition(RecordProjection.KEY, hour), START_MS)
+                .withClosing(2, "r", hour, START_MS, true);
+        original.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        StoreFixture site = takeOver();
+        catalog = catalog.withClosing(
+                3, "r", new Window.Calendar(Window.Period.HOUR, ZoneOffset.UTC, 60_000), START_MS, true);
+        site.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        EventBatch late = StoreFixture.createBatch(List.of("late"));
+        late.setEventTimes(new long[] {START_MS});
+        late.setTimeMs(hour.getPaneEndMs(START_MS) + 1000);
+        original.commitGroup(late);
+
+        assertThat(merge(original, site).hasLateEvents()).isTrue();
+
+        int closingId = catalog.findClosingEntry("r").orElseThrow().id();
+        assertThat(site.store.sealCut(closingId, START_MS).getCoverage().windowEndMs())
+                .isGreaterThan(hour.getPaneEndMs(START_MS));
+    }
+
     @Test
     void refusesALogThatHasSpilledOrLostASegmentSinceTheFork() throws IOException {
         StoreFixture site = takeOver();
@@ -424,7 +477,7 @@ final class ForkMergeTest {
     private static ForkStep.Result saveStep(StoreFixture site, ForkStep step) {
         site.finishTasks();
         List<AppendResult> results = new ArrayList<>();
-        site.store.appendForkStep(step, results::add);
+        site.store.appendForkStep(step, START_MS, results::add);
         site.store.commit();
         return ((AppendResult.ForkSaved) results.get(0)).result();
     }
