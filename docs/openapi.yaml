@@ -632,29 +632,6 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
-  /v1/admin/merge/fork:
-    post:
-      operationId: saveForkStep
-      tags: [site]
-      summary: Save batches of another copy of this site's log, for `edgetopk merge`. Both bodies are private to that command
-      security: [{adminToken: []}]
-      requestBody:
-        required: true
-        content:
-          application/cbor:
-            schema: {type: object}
-      responses:
-        "200":
-          description: The step is saved.
-          content:
-            application/json:
-              schema: {type: object}
-        "400": {$ref: "#/components/responses/BadRequest"}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-        "403": {$ref: "#/components/responses/Forbidden"}
-        "409": {$ref: "#/components/responses/Refused"}
-        "503": {$ref: "#/components/responses/RetryLater"}
-
   /v1/admin/merge:
     post:
       operationId: saveMergeStep

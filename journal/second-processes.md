@@ -24,7 +24,7 @@ process names its last event, and the holder says whether its log has it. My fir
 running process had saved. Writing the test on real processes showed that this misses a copy that is restarted before it
 reaches the leader. It now names the incarnation that saved the last event.
 
-[A merge](bugs/forked-events-are-never-counted.md) adds the other events. The flag is a field beside the site's state, not a new state, because released clients fail on an unknown state.
+The flag is a field beside the site's state, not a new state, because released clients fail on an unknown state.
 
 Each scenario in `protocol/src/test/resources/scenarios` for these cases fails when its check is taken out.
 

@@ -37,8 +37,7 @@ final class MergeSender implements RetiredDirectory.Receiver {
         if (pendingStep != null) {
             pendingStep.getResult();
         }
-        pendingStep =
-                new BackgroundTask<>(() -> postStep(client, siteId, MergeApi.PATH, body, MergeApi.StepResult.class));
+        pendingStep = new BackgroundTask<>(() -> postStep(body));
         thread.execute(pendingStep);
         if (step.counts() != null) {
             return false;
@@ -53,12 +52,11 @@ final class MergeSender implements RetiredDirectory.Receiver {
         return labels;
     }
 
-    static <T> T postStep(AdminClient client, String siteId, String path, byte[] body, Class<T> resultType)
-            throws IOException {
+    private MergeApi.StepResult postStep(byte[] body) throws IOException {
         try {
-            return client.postIdempotent(path, MergeApi.MEDIA_TYPE, body, resultType);
+            return client.postIdempotent(MergeApi.PATH, MergeApi.MEDIA_TYPE, body, MergeApi.StepResult.class);
         } catch (ApiException e) {
-            throw e.getErrorCode().equals("invalid_body") || e.getStatusCode() == 404
+            throw e.getErrorCode().equals("invalid_body")
                     ? new IOException(
                             "site " + siteId + " may run another release than this command: upgrade it first", e)
                     : e;

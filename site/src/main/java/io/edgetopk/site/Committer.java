@@ -22,11 +22,6 @@ interface Committer {
         return Optional.empty();
     }
 
-    /** Returns true if a process that has been replaced can no longer commit. */
-    default boolean hasFencing() {
-        return false;
-    }
-
     default void handlePendingEvents() {}
 
     /** Returns a listener that waits for the leader's next confirmation of this process. */

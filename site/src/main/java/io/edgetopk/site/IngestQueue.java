@@ -6,7 +6,6 @@ import io.edgetopk.site.ingest.BatchSink;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
-import io.edgetopk.site.storage.ForkStep;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
@@ -17,7 +16,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,14 +43,10 @@ final class IngestQueue implements BatchSink {
     private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
-    private interface StepAppender {
-        void appendStep(SiteStore store, LongSupplier eventTimeMs, Consumer<AppendResult> callback);
-    }
-
-    /** Has either a {@code batch} or a {@code mergeStep}, which appends a step of a merge to the store. */
+    /** Has either a {@code batch} or a {@code mergeStep}. */
     private record Entry(
             @Nullable EventBatch batch,
-            @Nullable StepAppender mergeStep,
+            @Nullable MergeStep mergeStep,
             long submittedNanos,
             CompletableFuture<AppendResult> result) {}
 
@@ -66,16 +60,6 @@ final class IngestQueue implements BatchSink {
     }
 
     CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
-        return submitStep(
-                (store, eventTimeMs, callback) -> store.appendMergeStep(step.extendDamage(eventTimeMs), callback));
-    }
-
-    CompletableFuture<AppendResult> submitForkStep(ForkStep step) {
-        return submitStep(
-                (store, eventTimeMs, callback) -> store.appendForkStep(step, eventTimeMs.getAsLong(), callback));
-    }
-
-    private CompletableFuture<AppendResult> submitStep(StepAppender step) {
         return submitEntry(new Entry(null, step, System.nanoTime(), new CompletableFuture<>()));
     }
 
@@ -150,8 +134,9 @@ final class IngestQueue implements BatchSink {
             appendedEntries.add(entry);
             EventBatch batch = entry.batch();
             if (batch == null) {
-                requireNonNull(entry.mergeStep())
-                        .appendStep(store, eventTimeMs, result -> completeEntry(entry, result));
+                store.appendMergeStep(
+                        requireNonNull(entry.mergeStep()).extendDamage(eventTimeMs),
+                        result -> completeEntry(entry, result));
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());
@@ -185,8 +170,6 @@ final class IngestQueue implements BatchSink {
     private void completeEntry(Entry entry, AppendResult result) {
         appendedEntries.remove();
         if (result instanceof AppendResult.Saved saved) {
-            raiseWatermark(saved.watermark());
-        } else if (result instanceof AppendResult.ForkSaved saved) {
             raiseWatermark(saved.watermark());
         } else if (result instanceof AppendResult.Oversized oversized) {
             entry.result().completeExceptionally(new HttpException(413, "body_too_large", oversized.message()));

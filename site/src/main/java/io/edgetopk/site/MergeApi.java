@@ -8,7 +8,6 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.message.Message.MergeReply;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.site.storage.AppendResult;
-import io.edgetopk.site.storage.ForkStep;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
@@ -22,10 +21,9 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/** The routes by which {@code edgetopk merge} adds a retired site's counts or a fork's batches, one step a request. */
+/** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
 public final class MergeApi {
     public static final String PATH = "/v1/admin/merge";
-    public static final String FORK_PATH = PATH + "/fork";
 
     /** In JSON, encoding and decoding the keys took more time than counting them. */
     public static final String MEDIA_TYPE = "application/cbor";
@@ -49,20 +47,8 @@ public final class MergeApi {
         return Cbor.MAPPER.writeValueAsBytes(step);
     }
 
-    public static byte[] encodeStep(ForkStep step) throws IOException {
-        return Cbor.MAPPER.writeValueAsBytes(step);
-    }
-
     static void register(Router router, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
         router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, leader, labels));
-        router.addAsyncRoute("POST", FORK_PATH, AccessScope.ADMIN, request -> handleForkStep(request, queue));
-    }
-
-    private static CompletionStage<Response> handleForkStep(Request request, IngestQueue queue) {
-        return queue.submitForkStep(parseStep(request, ForkStep.class))
-                .thenApply(result -> result instanceof AppendResult.Refused refused
-                        ? createRefusal(refused)
-                        : Response.ofJson(200, Json.toBytes(((AppendResult.ForkSaved) result).result())));
     }
 
     /**
@@ -71,22 +57,19 @@ public final class MergeApi {
      */
     private static CompletionStage<Response> handleStep(
             Request request, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
-        MergeStep step = parseStep(request, MergeStep.class);
+        MergeStep step = parseStep(request);
         MergeSource source = step.sequence() == 0 ? parseSource(step) : null;
         return queue.submitMergeStep(step).thenCompose(result -> {
             if (result instanceof AppendResult.Refused refused) {
-                return CompletableFuture.completedFuture(createRefusal(refused));
+                int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
+                return CompletableFuture.completedFuture(
+                        Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message()));
             }
             var saved = new StepResult(((AppendResult.Saved) result).duplicate(), labels);
             return source == null
                     ? CompletableFuture.completedFuture(Response.ofJson(200, Json.toBytes(saved)))
                     : leader.askLeader(source, saved.wasMerged()).thenApply(reply -> createResponse(reply, saved));
         });
-    }
-
-    private static Response createRefusal(AppendResult.Refused refused) {
-        int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
-        return Response.ofError(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
     }
 
     private static Response createResponse(MergeReply reply, StepResult saved) {
@@ -105,10 +88,11 @@ public final class MergeApi {
         }
     }
 
-    private static <T> T parseStep(Request request, Class<T> type) {
+    private static MergeStep parseStep(Request request) {
         try {
             ByteBuffer body = request.getBody();
-            T step = Cbor.MAPPER.readValue(body.array(), body.arrayOffset() + body.position(), body.remaining(), type);
+            MergeStep step = Cbor.MAPPER.readValue(
+                    body.array(), body.arrayOffset() + body.position(), body.remaining(), MergeStep.class);
             if (step == null) {
                 throw new HttpException(400, "invalid_body", "the body must be a step of a merge");
             }

@@ -64,11 +64,6 @@ final class PrimaryDriver implements Committer {
     }
 
     @Override
-    public boolean hasFencing() {
-        return true;
-    }
-
-    @Override
     public boolean canAppend() {
         return protocol.canAppend();
     }

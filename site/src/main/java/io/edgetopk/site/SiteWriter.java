@@ -19,7 +19,6 @@ final class SiteWriter {
     private final SiteProtocolDriver driver;
     private final WindowExpiry expiry;
     private final WakeupSignal wakeup;
-    private final SegmentRelease segmentRelease;
     private long nextMaintenanceMs;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
@@ -37,7 +36,6 @@ final class SiteWriter {
         this.queue = queue;
         this.driver = driver;
         this.wakeup = wakeup;
-        segmentRelease = new SegmentRelease(store.getRetainedSegments());
         statistics = store.getStatistics();
         queue.raiseWatermark(store.getWatermark());
     }
@@ -94,11 +92,7 @@ final class SiteWriter {
     }
 
     private void maintainStore() {
-        boolean isReporting = driver.getStatus().leaderId() != null
-                && driver.getIngestRefusal().isEmpty();
-        store.getRetainedSegments().setMayBeReplaced(!isReporting && !committer.hasFencing());
         store.maintain();
-        segmentRelease.requestConfirmationIfDue(driver::requestConfirmation);
         statistics = store.getStatistics();
         nextMaintenanceMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
     }

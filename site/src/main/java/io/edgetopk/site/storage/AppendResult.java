@@ -13,9 +13,6 @@ public sealed interface AppendResult {
     record Saved(long first, long watermark, boolean duplicate, int repeatedEventCount, long timeMs)
             implements AppendResult {}
 
-    /** A {@link ForkStep} is durable, and the log ends at {@code watermark}. */
-    record ForkSaved(long watermark, ForkStep.Result result) implements AppendResult {}
-
     /** Nothing of the batch is saved. */
     record Refused(Reason reason, String message) implements AppendResult {}
 

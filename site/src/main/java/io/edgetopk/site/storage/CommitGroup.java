@@ -111,15 +111,6 @@ final class CommitGroup implements SenderStates {
         addResult(new MergeEncoder(state, records).writeStep(step), callback);
     }
 
-    void addForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback) throws IOException {
-        var forkEncoder = new ForkEncoder(state, this, records);
-        addResult(forkEncoder.writeStep(step, timeMs), callback);
-        if (forkEncoder.getAddedCount() > 0) {
-            writeBatchTime(timeMs); // A window that this log adopts later lacks these events.
-        }
-        recordCount += forkEncoder.getAddedCount();
-    }
-
     void addResult(AppendResult result, Consumer<AppendResult> callback) {
         completions.add(new Completion(callback, result));
     }
@@ -172,9 +163,6 @@ final class CommitGroup implements SenderStates {
     private AppendResult writeProducerBatch(EventBatch batch, String producerId) throws IOException {
         Sender producer = Sender.forProducer(producerId);
         var previous = new ProducerState(getState(producer));
-        if (batch.getSequence() > previous.getLastSequence() + 1) {
-            ForkEncoder.writeGapRefusal(records, this, producerId, batch.getSequence());
-        }
         if (batch.getSequence() != previous.getLastSequence() + 1) {
             AppendResult retry = resolveRetry(previous, batch);
             if (retry instanceof AppendResult.Saved saved) {

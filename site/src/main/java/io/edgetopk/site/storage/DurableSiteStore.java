@@ -144,24 +144,6 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public void appendForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback) {
-        checkPhase(Phase.APPENDING);
-        checkNoUnwrittenBatch();
-        try {
-            if (!refuseIfUnavailable(callback)) {
-                group.addForkStep(step, timeMs, callback);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read a sender's state", e);
-        }
-    }
-
-    @Override
-    public RetainedSegments getRetainedSegments() {
-        return logged.getSnapshotter().getRetainedSegments();
-    }
-
-    @Override
     public void write() {
         checkPhase(Phase.APPENDING);
         if (group.getRecords().getSize() > 0 && !tryWriteFrame(group.getRecords())) {
@@ -400,8 +382,6 @@ final class DurableSiteStore implements SiteStore {
                     logged.freeDiskSpace();
                 }
                 logged.retryTasks();
-                spillPolicy.setRetainsDeadKeys(
-                        !isDiskFull() && getRetainedSegments().needsKeyIds());
                 reserve.restore();
                 if (settings.getAvailablePageBytes() < settings.tableBytes()) {
                     counts.getMemory().releaseSlabsAbove(settings.getAvailablePageBytes());

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records in a log frame, and their effect on the state. Ingest, recovery and mirrors all apply records here.
- * {@link LoggedBatch} reads those of batches too.
  *
  * <p>A key's bytes are logged once, in a {@code KEYS} record. Events refer to keys by id, in 1 to 4 bytes.
  *
@@ -47,26 +46,26 @@ final class LogRecords {
     /** A record of keys ends after this many bytes, which bounds the buffers that compress it. */
     private static final int KEYS_BYTES = 128 << 10;
 
-    static final int INCARNATION = 5;
+    private static final int INCARNATION = 5;
     /** Alone in its frame, because the snapshot that follows starts at the frame's end. */
     private static final int SPILL = 7;
     /** The first record of a site process that writes a later format version than the log had. */
-    static final int FORMAT_VERSION = 8;
+    private static final int FORMAT_VERSION = 8;
 
-    static final int WATERMARK_INCREMENT = 9;
-    static final int KEY_IDS = 10;
-    static final int PRODUCER_BATCH = 12;
-    static final int SOURCE_RANGES = 13;
-    static final int REGISTRATION = 14;
-    static final int WINDOW_START = 15;
-    static final int RANKING_STOP = 16;
-    static final int MERGE_STEP = 17;
+    private static final int WATERMARK_INCREMENT = 9;
+    private static final int KEY_IDS = 10;
+    private static final int PRODUCER_BATCH = 12;
+    private static final int SOURCE_RANGES = 13;
+    private static final int REGISTRATION = 14;
+    private static final int WINDOW_START = 15;
+    private static final int RANKING_STOP = 16;
+    private static final int MERGE_STEP = 17;
     private static final int MERGE_COMMIT = 18;
-    static final int WINDOW_DAMAGE = 19;
-    static final int KEYS = 20;
-    static final int BATCH_TIMES = 21;
-    static final int RANKING_EVENTS = 22;
-    static final int PANE_CLOSE = 25;
+    private static final int WINDOW_DAMAGE = 19;
+    private static final int KEYS = 20;
+    private static final int BATCH_TIMES = 21;
+    private static final int RANKING_EVENTS = 22;
+    private static final int PANE_CLOSE = 25;
 
     // Only release 0.2.0 and earlier write these.
     private static final int UNCOMPRESSED_KEYS = 1;

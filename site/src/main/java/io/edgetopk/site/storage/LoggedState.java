@@ -85,13 +85,6 @@ final class LoggedState implements ReplicaStore {
     }
 
     static LoggedState recover(StoreDirectory directory, PageMemory memory, StoreSettings settings) throws IOException {
-        return recover(directory, memory, settings, /* keepsSegments= */ false);
-    }
-
-    /** {@code keepsSegments} spares the log segments that the latest snapshot has replaced, for {@link LogTail}. */
-    static LoggedState recover(
-            StoreDirectory directory, PageMemory memory, StoreSettings settings, boolean keepsSegments)
-            throws IOException {
         // A killed process can leave names that are not durable yet, and older files are deleted in their favour.
         directory.getDisk().syncDirectory();
         List<String> snapshotNames = directory.listFiles(Snapshot.PREFIX);
@@ -104,7 +97,7 @@ final class LoggedState implements ReplicaStore {
         LoggedState store = null;
         try {
             store = new LoggedState(directory, settings, state, position);
-            store.deleteUnusedFiles(keepsSegments);
+            store.deleteUnusedFiles();
             store.log.replay(store::applyFrame);
             return store;
         } catch (IOException e) {
@@ -361,10 +354,9 @@ final class LoggedState implements ReplicaStore {
     }
 
     /** Deletes unfinished and replaced files, before replay can start a task that writes the same names. */
-    private void deleteUnusedFiles(boolean keepsSegments) throws IOException {
-        List<String> replacedNames = log.removeSegmentsBefore(snapshotter.getSavedPosition());
+    private void deleteUnusedFiles() throws IOException {
+        log.removeSegmentsBefore(snapshotter.getSavedPosition());
         Set<String> usedNames = getUsedFileNames();
-        usedNames.addAll(keepsSegments ? replacedNames : List.of());
         for (String name : listStoreFiles(directory).toList()) {
             if (!usedNames.contains(name)) {
                 directory.getDisk().deleteFile(name);

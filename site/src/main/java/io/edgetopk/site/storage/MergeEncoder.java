@@ -8,6 +8,9 @@ import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.ByteWriter;
+import io.edgetopk.site.storage.table.KeyColumn;
+import io.edgetopk.site.storage.table.KeyDictionary;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -170,8 +173,23 @@ final class MergeEncoder {
     }
 
     private void writeChunk(RankingCounts ranking, MergeStep.Chunk chunk, long attemptNumber) {
-        new ChunkEncoder(state, output)
-                .writeChunk(ranking, chunk, pane -> ranking.getMergePane(pane, attemptNumber), EventCounts.ZERO);
+        var bytes = new ByteWriter();
+        chunk.keys().forEach(key -> bytes.writeBytes(key, 0, key.length));
+        var keys = new KeyColumn();
+        keys.reset(bytes.getBytes());
+        var events = new RankingEvents();
+        events.reset(List.of(ranking));
+        for (int index = 0, offset = 0; index < chunk.keys().size(); index++) {
+            keys.addKey(offset, chunk.keys().get(index).length);
+            offset += keys.getLength(index);
+            long pane = ranking.getMergePane(chunk.panes()[index], attemptNumber);
+            events.addEvent(index, chunk.counts()[index], events.resolveTarget(LongList.of(pane)));
+        }
+        int[] ids = new int[keys.getSize()];
+        KeyDictionary dictionary = state.getCounts().getDictionary();
+        dictionary.resolveIds(keys, ids);
+        LogRecords.writeKeyIds(output, ids, ids.length, dictionary.getKeyCount());
+        LogRecords.writeRankingEvents(output, EventCounts.ZERO, events, ids.length);
     }
 
     /** Leaves out a window that starts earlier here, because the directory has dropped a part of it. */

@@ -3,13 +3,11 @@ package io.edgetopk.site.storage;
 import io.edgetopk.site.storage.count.ProjectionBuffer;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.ByteReader;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link RankingEvents} wrote, and counts it. Reusable. */
@@ -65,16 +63,6 @@ final class RankingEventsReader {
             targetIndexes.add(targets.size());
             targets.add(new long[] {pane});
             end += input.readVarintAsInt();
-        }
-    }
-
-    /** Adds each event of the record's ranking {@code rankingIndex} to the weights, by key id, of its pane. */
-    void sumWeights(int rankingIndex, LongFunction<Int2LongMap> weightsByPane) {
-        for (int sequence = 0, event = 0; sequence < sequenceEnds.size(); sequence++) {
-            Int2LongMap sums = weightsByPane.apply(targets.get(targetIndexes.getInt(sequence))[rankingIndex]);
-            for (; event < sequenceEnds.getInt(sequence); event++) {
-                sums.mergeLong(eventIds[event], hasWeights ? weights[event] : 1, Long::sum);
-            }
         }
     }
 

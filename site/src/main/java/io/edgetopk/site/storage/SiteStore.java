@@ -74,13 +74,6 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      */
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
 
-    /**
-     * Like {@link #appendMergeStep} for batches of another copy of this log. A step that is saved gets {@link AppendResult.ForkSaved}.
-     *
-     * @param timeMs the present event time, which bounds the true times of those batches
-     */
-    void appendForkStep(ForkStep step, long timeMs, Consumer<AppendResult> callback);
-
     /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();
 
@@ -108,8 +101,6 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
 
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);
-
-    RetainedSegments getRetainedSegments();
 
     /** Returns the position before which frames can have keys of a deleted ranking, and should not be retained. */
     long getPurgePosition();

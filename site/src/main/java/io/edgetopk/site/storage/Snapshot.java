@@ -15,10 +15,8 @@ import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.util.OptionalLong;
 
 /**
  * The state at one log position: captured on the writer thread, and written on another while ingest continues.
@@ -64,20 +62,6 @@ final class Snapshot {
 
     static String getFileName(long position) {
         return PREFIX + StoreDirectory.formatNumber(position);
-    }
-
-    /** Returns the log id in the latest snapshot, if there is one. */
-    static OptionalLong readLogId(StoreDirectory directory) throws IOException {
-        List<String> names = directory.listFiles(PREFIX);
-        if (names.isEmpty()) {
-            return OptionalLong.empty();
-        }
-        String name = names.get(names.size() - 1);
-        try (DiskFile file = directory.getDisk().openFile(name)) {
-            return OptionalLong.of(new BlockFileReader(name, file, 0, file.getSize())
-                    .getInput()
-                    .readLong());
-        }
     }
 
     /** Returns the state in the snapshot at {@code position}, with its runs open. */

@@ -23,7 +23,6 @@ final class Snapshotter {
     private final StoreSettings settings;
     private final StoreState state;
     private final WriteAheadLog log;
-    private final RetainedSegments retainedSegments;
     private long savedPosition;
     private long savedFileBytes;
     /** The table's key bytes at the latest capture. */
@@ -39,19 +38,13 @@ final class Snapshotter {
 
     private @Nullable BackgroundTask<Snapshot> task;
 
-    Snapshotter(StoreDirectory directory, StoreSettings settings, StoreState state, WriteAheadLog log)
-            throws IOException {
+    Snapshotter(StoreDirectory directory, StoreSettings settings, StoreState state, WriteAheadLog log) {
         this.directory = directory;
         this.settings = settings;
         this.state = state;
         this.log = log;
-        retainedSegments = new RetainedSegments(directory);
         this.savedPosition = log.getEndPosition();
         this.capturedKeyBytes = getKeyBytes();
-    }
-
-    RetainedSegments getRetainedSegments() {
-        return retainedSegments;
     }
 
     long getSavedPosition() {
@@ -81,7 +74,6 @@ final class Snapshotter {
 
     /** Frees what needs no snapshot to be freed. */
     void discardObsoleteRuns() throws IOException {
-        retainedSegments.handleDiskFull();
         if (task == null) {
             state.getCounts().discardObsoleteRuns();
         }
@@ -127,7 +119,6 @@ final class Snapshotter {
         pending = new Snapshot(state, log.getEndPosition(), directory.getFormatVersion(), settings.senderBytes());
         if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings() || hasUnpurgedSegment) {
             log.tryStartSegment(); // The last segment can hold expired and deleted keys.
-            retainedSegments.purgeSegments(log.getEndPosition());
             hasUnpurgedSegment = log.isInsideSegment(log.getEndPosition());
         }
         purgePosition = state.getCounts().hasDeletedRankings() ? log.getEndPosition() : purgePosition;
@@ -169,8 +160,8 @@ final class Snapshotter {
     }
 
     /** Deletes the segments that the saved snapshot replaces, once they are no longer retained for a mirror. */
-    void deleteObsoleteSegments() throws IOException {
-        directory.deleteInBackground(retainedSegments.retainSegments(log.removeSegmentsBefore(savedPosition)));
+    void deleteObsoleteSegments() {
+        directory.deleteInBackground(log.removeSegmentsBefore(savedPosition));
     }
 
     private void startTask(Snapshot snapshot) {
@@ -182,8 +173,7 @@ final class Snapshotter {
 
     private void install(Snapshot saved) throws IOException {
         saved.installRuns();
-        List<String> obsoleteNames =
-                new ArrayList<>(retainedSegments.retainSegments(log.removeSegmentsBefore(saved.getPosition())));
+        List<String> obsoleteNames = new ArrayList<>(log.removeSegmentsBefore(saved.getPosition()));
         obsoleteNames.add(Snapshot.getFileName(savedPosition));
         directory.deleteInBackground(obsoleteNames);
         savedPosition = saved.getPosition();

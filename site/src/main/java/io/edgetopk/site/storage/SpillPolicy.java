@@ -31,17 +31,11 @@ final class SpillPolicy {
 
     private long droppedEntryCount;
     private boolean hasDeletedRanking;
-    private boolean retainsDeadKeys;
 
     SpillPolicy(StoreSettings settings, Counts counts) {
         this.settings = settings;
         this.counts = counts;
         hasDeletedRanking = counts.hasDeletionSinceSpill();
-    }
-
-    /** While {@code value} is true, expired keys alone start no spill. */
-    void setRetainsDeadKeys(boolean value) {
-        retainsDeadKeys = value;
     }
 
     /** Makes the keys of a deleted ranking leave with the next spill, however few they are. */
@@ -78,7 +72,7 @@ final class SpillPolicy {
 
     /** Returns the ids to retain if the tables must spill now. Call it only while no spill is running. */
     Optional<int[]> pollSpill(boolean waitsForPlan) throws IOException {
-        if (planTask == null && (!retainsDeadKeys || isFull() || hasDeletedRanking)) {
+        if (planTask == null) {
             startPlanIfDue();
         }
         if (planTask == null || !(waitsForPlan || planTask.isDone())) {

@@ -3,7 +3,6 @@ package io.edgetopk.site.storage.dedup;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -37,29 +36,14 @@ public final class CountedOffsets {
 
     /** Adds the range of an event unless its start offset is covered. */
     public Result addIfNew(long start, long end) throws IOException {
-        if (!tryLoadPages(start)) {
-            return Result.UNKNOWN;
+        while (start < pages.firstKey()) {
+            long[] state = states.getState(Sender.forOlderRanges(source, pages.firstKey()));
+            if (state.length == 1) {
+                return Result.UNKNOWN;
+            }
+            addPage(state);
         }
         return pages.floorEntry(start).getValue().addIfNew(start, end) ? Result.NEW : Result.REPEATED;
-    }
-
-    /** Compares the offsets {@code [start, end)} with the saved ones. It returns {@link Result#UNKNOWN} if only some are saved. */
-    public Result compareRange(long start, long end) throws IOException {
-        if (!tryLoadPages(start)) {
-            return Result.UNKNOWN;
-        }
-        long coveredCount = 0;
-        long pageEnd = end;
-        for (Map.Entry<Long, OffsetRanges> page :
-                pages.headMap(end, false).descendingMap().entrySet()) {
-            long pageStart = Math.max(start, page.getKey());
-            coveredCount += pageStart < pageEnd ? page.getValue().countCovered(pageStart, pageEnd) : 0;
-            pageEnd = pageStart;
-        }
-        if (coveredCount == 0) {
-            return Result.NEW;
-        }
-        return coveredCount == end - start ? Result.REPEATED : Result.UNKNOWN;
     }
 
     /** Returns the start and the end of each added range, page by page. */
@@ -93,18 +77,6 @@ public final class CountedOffsets {
         long[] state = OffsetRanges.addRanges(states.getState(source), ranges);
         int start = Math.max(0, state.length - 1 - 2 * MAX_RANGES_PER_PAGE);
         states.putState(source, Arrays.copyOfRange(state, start, state.length));
-    }
-
-    /** Returns false if the page of {@code offset} has been dropped. */
-    private boolean tryLoadPages(long offset) throws IOException {
-        while (offset < pages.firstKey()) {
-            long[] state = states.getState(Sender.forOlderRanges(source, pages.firstKey()));
-            if (state.length == 1) {
-                return false;
-            }
-            addPage(state);
-        }
-        return true;
     }
 
     private void addPage(long[] state) {

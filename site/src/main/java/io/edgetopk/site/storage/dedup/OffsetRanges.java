@@ -41,18 +41,6 @@ final class OffsetRanges {
         return true;
     }
 
-    /** Returns how many offsets in {@code [start, end)} the state covers, without the added ranges. */
-    long countCovered(long start, long end) {
-        int searchResult = Arrays.binarySearch(state, 1, state.length, start);
-        long count = 0;
-        for (int index = (searchResult >= 0 ? searchResult : -searchResult - 2) | 1;
-                index < state.length && state[index] < end;
-                index += 2) {
-            count += Math.min(end, state[index + 1]) - Math.max(start, state[index]);
-        }
-        return count;
-    }
-
     /** Returns the start and the end of each added range, ascending. */
     long[] getAddedRanges() {
         var ranges = new LongArrayList();

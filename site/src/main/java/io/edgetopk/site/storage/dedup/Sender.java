@@ -11,8 +11,6 @@ public record Sender(String qualifiedName) {
     private static final String PRODUCER_PREFIX = "p";
     private static final String SOURCE_PREFIX = "s";
     private static final String OLDER_RANGES_PREFIX = "r";
-    private static final String GAP_REFUSALS_PREFIX = "g";
-    private static final String FORKED_INCARNATION_PREFIX = "f";
 
     public static Sender forProducer(String producerId) {
         return normalize(PRODUCER_PREFIX + producerId);
@@ -20,16 +18,6 @@ public record Sender(String qualifiedName) {
 
     public static Sender forSource(String source) {
         return normalize(SOURCE_PREFIX + source);
-    }
-
-    /** Returns the sender whose ranges are the sequences of {@code producerId} that were refused as gaps. */
-    public static Sender forGapRefusals(String producerId) {
-        return normalize(GAP_REFUSALS_PREFIX + producerId);
-    }
-
-    /** Returns the sender whose ranges are the merged positions of a process that ran on another copy of the log. */
-    public static Sender forForkedIncarnation(long incarnationId) {
-        return new Sender(FORKED_INCARNATION_PREFIX + incarnationId);
     }
 
     /** Returns the sender that holds the older ranges of {@code source}, which end at {@code endOffset}. */
@@ -47,19 +35,6 @@ public record Sender(String qualifiedName) {
 
     public boolean isProducer() {
         return qualifiedName.startsWith(PRODUCER_PREFIX);
-    }
-
-    public boolean isGapRefusals() {
-        return qualifiedName.startsWith(GAP_REFUSALS_PREFIX);
-    }
-
-    public boolean isForkedIncarnation() {
-        return qualifiedName.startsWith(FORKED_INCARNATION_PREFIX);
-    }
-
-    /** Returns the name without its kind. */
-    public String getName() {
-        return qualifiedName.substring(1);
     }
 
     /** UTF-8 has no unpaired surrogates, so a name with one must equal the name that is read back from the log. */
