@@ -12,6 +12,7 @@ import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.network.DatagramFaults;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Network;
 import io.edgetopk.simulator.network.Socket;
@@ -42,6 +43,9 @@ public final class Simulation {
 
     /** The extra time if a site cannot hear the new leader: it must time out on the old link, and on the broken one. */
     private static final long BROKEN_LINK_TIMEOUT_US = 2 * Socket.USER_TIMEOUT_US;
+
+    /** The promise for a site with dead idle links that reports over UDP: it first waits for the leader's heartbeat. */
+    private static final long DATAGRAM_FAILOVER_TIMEOUT_US = 20 * SECOND_US;
 
     /** The longest time between two probes of a site's idle links, with three replicas or more. */
     private static final long IDLE_PROBE_TIMEOUT_US = 37_500 * MILLISECOND_US;
@@ -457,6 +461,16 @@ public final class Simulation {
                 .toList();
     }
 
+    /** Returns whether {@code site} can report to {@code leader} over UDP, and a NAT has dropped every path from the followers. */
+    private static boolean dependsOnHeartbeat(SimulatedSite site, CoordinatorNode leader) {
+        Host host = site.getNode().getHost();
+        return host.hasChangedAddress()
+                && !host.getDatagramFaults().equals(DatagramFaults.BLOCKED)
+                && !site.findBrokenLinks().isEmpty()
+                && host.getSockets().stream()
+                        .allMatch(link -> link.isBroken() || link.hasBeenIntactTo(leader.getHost(), 0));
+    }
+
     private void failOver() {
         CoordinatorNode leader = context.getLeader();
         long term = context.cluster.getLog().getTerm();
@@ -468,7 +482,11 @@ public final class Simulation {
             // A paused leader's kernel keeps acknowledging reports, so only a probe can reveal the broken link.
             deadlineUs += hasBrokenLink ? IDLE_PROBE_TIMEOUT_US : 0;
         } else {
-            leader.kill(context.random.nextBoolean());
+            boolean isPowerLoss = context.random.nextBoolean();
+            if (isPowerLoss && context.getRunningSites().stream().anyMatch(site -> dependsOnHeartbeat(site, leader))) {
+                deadlineUs = context.scheduler.getNowUs() + DATAGRAM_FAILOVER_TIMEOUT_US;
+            }
+            leader.kill(isPowerLoss);
         }
         liveness.waitUntil(
                 "an election",

@@ -61,6 +61,10 @@ public final class Host {
         address++;
     }
 
+    public boolean hasChangedAddress() {
+        return address != 0;
+    }
+
     public WireCounters getSent() {
         return sent;
     }
