@@ -27,6 +27,6 @@ The bytes alone take 130 to 150 s. The host's load average was above 100 in the 
 **Wrong guesses.** `ProgressWatchdog` and the leader's step-down after 10 s: neither fired. The link's queue alone: a longer election timeout and the smaller window did not end it.
 
 **Cost.** Up to 4 MiB and one append in the leader's memory for each follower that reads nothing. A new connection needs some round trips to reach its full rate; that was not measured at full scale.
-Reads still get 503 during such a burst.
+Reads still get 503 during such a burst. The fix also [kept a dead connection from being renewed](dead-append-connection-ends-follower.md).
 
 **Test.** `PartialLinkFaultTest.followerWhoseEntriesAreSlowGetsHeartbeatsAndNoSecondCopy` covers causes 1 and 2. The others have only the measurement above.

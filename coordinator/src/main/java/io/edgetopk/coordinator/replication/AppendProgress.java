@@ -7,7 +7,16 @@ import org.apache.ratis.thirdparty.io.grpc.ServerStreamTracer;
 
 /** Measures how much of an append has arrived. One has up to 8 MiB, and nothing is applied before its end. Thread-safe. */
 final class AppendProgress extends ServerStreamTracer.Factory {
+    /** Heartbeats use the same method, and a tracer sees only sizes. */
+    private static final int MAX_HEARTBEAT_BYTES = 4 << 10;
+
     private final AtomicLong maxBytes = new AtomicLong();
+    private final AtomicLong receivedBytes = new AtomicLong();
+
+    /** Returns a count that grows while an append above {@link #MAX_HEARTBEAT_BYTES} arrives. */
+    long getReceivedBytes() {
+        return receivedBytes.get();
+    }
 
     /** Returns the most bytes that one append has reached since the previous call. */
     long takeMaxBytes() {
@@ -29,7 +38,11 @@ final class AppendProgress extends ServerStreamTracer.Factory {
             @Override
             public void inboundWireSize(long byteCount) {
                 if (isAppend) {
-                    maxBytes.accumulateAndGet(messageBytes.addAndGet(byteCount), Math::max);
+                    long appendBytes = messageBytes.addAndGet(byteCount);
+                    maxBytes.accumulateAndGet(appendBytes, Math::max);
+                    if (appendBytes > MAX_HEARTBEAT_BYTES) {
+                        receivedBytes.addAndGet(byteCount);
+                    }
                 }
             }
         };

@@ -36,6 +36,7 @@ final class PeerMonitor {
     private final Map<String, Long> silentSinceMs = new ConcurrentHashMap<>();
     private final Set<String> downIds = ConcurrentHashMap.newKeySet();
     private final Set<String> channelCheckIds = ConcurrentHashMap.newKeySet();
+    private final AppendActivity appendActivity = new AppendActivity();
 
     PeerMonitor(ReplicaSettings settings, RaftNode node, PeerClient client, Executor blockingExecutor) {
         this.settings = settings;
@@ -103,6 +104,7 @@ final class PeerMonitor {
     private void recordReport(ReplicaReport report) {
         String id = report.id();
         downIds.remove(id);
+        appendActivity.recordReport(report, MonotonicClock.getNowMs());
         if (reports.put(id, report) != null) {
             startChannelCheck(id);
             return;
@@ -112,6 +114,8 @@ final class PeerMonitor {
                 id,
                 report.term(),
                 report.lastEntry().index());
+        // No channel was checked while the probes failed.
+        appendActivity.recordActivity(id, MonotonicClock.getNowMs());
         Long sinceMs = silentSinceMs.remove(id);
         boolean wasOutage = sinceMs != null && MonotonicClock.getNowMs() - sinceMs >= OUTAGE_MS;
         blockingExecutor.execute(() -> {
@@ -130,7 +134,9 @@ final class PeerMonitor {
         if (channelCheckIds.add(id)) {
             blockingExecutor.execute(() -> {
                 try {
-                    if (hasDeadChannel(id) && reports.containsKey(id)) {
+                    if (!hasDeadChannel(id)) {
+                        appendActivity.recordActivity(id, MonotonicClock.getNowMs());
+                    } else if (reports.containsKey(id)) {
                         resetUnusedConnections(id);
                     }
                 } finally {
@@ -164,9 +170,14 @@ final class PeerMonitor {
         }
     }
 
-    /** If the leader has a working connection, a reset would interrupt the follower's catch-up. Blocks. */
+    /**
+     * If the leader has a working connection, a reset would interrupt the follower's catch-up. Replies alone do not prove
+     * that, because the heartbeats have their own connection. Blocks.
+     */
     private void resetUnusedConnections(String id) {
-        if (node.isAlive() && !node.isReplicatingTo(id, OUTAGE_MS)) {
+        long nowMs = MonotonicClock.getNowMs();
+        if (node.isAlive() && (!node.isReplicatingTo(id, OUTAGE_MS) || appendActivity.isIdle(id, nowMs))) {
+            appendActivity.recordActivity(id, nowMs);
             LOG.info("Renewing the Raft connections to replica {}", id);
             node.resetConnections(id);
         }

@@ -211,7 +211,8 @@ public final class RaftReplica implements Closeable {
                 gate.getFence(),
                 node.getMembership(),
                 new FeatureLevels(stateMachine.getSupportedFeatureLevel(), stateMachine.getFeatureLevel()),
-                details.get());
+                details.get(),
+                appendProgress.getReceivedBytes());
     }
 
     /** Returns the latest report of each reachable peer, by id. They are about a second old. */

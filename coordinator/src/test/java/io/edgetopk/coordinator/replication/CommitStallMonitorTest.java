@@ -74,6 +74,7 @@ class CommitStallMonitorTest {
                 null,
                 new Membership(members, members),
                 new FeatureLevels(1, 1),
-                NullNode.getInstance());
+                NullNode.getInstance(),
+                0L);
     }
 }

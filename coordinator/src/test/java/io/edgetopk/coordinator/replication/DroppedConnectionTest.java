@@ -34,6 +34,21 @@ class DroppedConnectionTest {
     }
 
     @Test
+    void leaderRenewsADroppedAppendConnectionWhileItsHeartbeatsAreAnswered(@TempDir Path directory) throws Exception {
+        try (var group = new TestGroup(directory)) {
+            group.setElectionTimeoutMs(3_000);
+            group.startGroup("a", "b", "c");
+            String leader = group.awaitLeader();
+            String follower = group.getOtherPeers(leader).get(0);
+            group.dropVoteConnection(leader, follower);
+            group.writeValue(leader, "after the fault");
+
+            await().atMost(TestGroup.TIMEOUT)
+                    .until(() -> group.getStateMachine(follower).values.contains("after the fault"));
+        }
+    }
+
+    @Test
     void leaderRenewsASilentConnectionToAFollowerThatIsBehindItsSnapshot(@TempDir Path directory) throws Exception {
         try (var group = new TestGroup(directory)) {
             String leader = startSnapshottingGroup(group);

@@ -103,6 +103,7 @@ class FenceTest {
                 null,
                 Membership.fromConfigurations(addresses),
                 new FeatureLevels(1, 1),
-                NullNode.getInstance());
+                NullNode.getInstance(),
+                0L);
     }
 }

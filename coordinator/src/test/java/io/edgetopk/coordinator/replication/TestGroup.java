@@ -243,7 +243,7 @@ final class TestGroup implements AutoCloseable {
         appendBlockedIds.remove(target);
     }
 
-    /** Discards all further calls on the connection that carries the vote requests of {@code source} to {@code target}. */
+    /** Discards all further calls and entries on the connection that carries the vote requests of {@code source} to {@code target}. */
     void dropVoteConnection(String source, String target) {
         droppedConnections.add(retryUntilSuccess(() -> {
             getNode(source).warmUpVotePath(target);
@@ -360,7 +360,9 @@ final class TestGroup implements AutoCloseable {
                     }
                     boolean hasEntries =
                             request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0;
-                    if (hasEntries && entryDroppingIds.contains(direction.get(0))) {
+                    if (hasEntries
+                            && (entryDroppingIds.contains(direction.get(0))
+                                    || droppedConnections.contains(connection))) {
                         call.request(1);
                     } else {
                         super.onMessage(request);

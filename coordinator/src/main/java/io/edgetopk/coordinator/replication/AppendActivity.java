@@ -1,0 +1,33 @@
+package io.edgetopk.coordinator.replication;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Distinguishes a dead connection to a peer from one whose calls wait behind a slow append. Thread-safe. */
+final class AppendActivity {
+    /** Longer than a few TCP retransmissions on a congested link. */
+    static final long IDLE_TIMEOUT_MS = 10_000;
+
+    private final Map<String, ReplicaReport> previousReports = new HashMap<>();
+    private final Map<String, Long> lastActivityMs = new HashMap<>();
+
+    /** A peer that reports no {@code receivedAppendBytes} may be receiving a large append at any time. */
+    synchronized void recordReport(ReplicaReport report, long nowMs) {
+        ReplicaReport previous = previousReports.put(report.id(), report);
+        Long receivedBytes = report.receivedAppendBytes();
+        if (previous == null
+                || receivedBytes == null
+                || !receivedBytes.equals(previous.receivedAppendBytes())
+                || !report.lastEntry().equals(previous.lastEntry())) {
+            recordActivity(report.id(), nowMs);
+        }
+    }
+
+    synchronized void recordActivity(String id, long nowMs) {
+        lastActivityMs.put(id, nowMs);
+    }
+
+    synchronized boolean isIdle(String id, long nowMs) {
+        return nowMs - lastActivityMs.getOrDefault(id, nowMs) >= IDLE_TIMEOUT_MS;
+    }
+}
