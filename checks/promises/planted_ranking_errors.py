@@ -7,9 +7,10 @@ from history import History, Json, Resource
 from planted_errors import PlantedError
 
 
-def edit_ranking_answer(history: History, name: str, resource: Resource) -> Json:
-    """Like `edit_last_answer`, for a resource of a named ranking."""
-    read = [r for r in history.ranking_reads if r.answer and (r.ranking, r.resource) == (name, resource)][-1]
+def edit_ranking_answer(history: History, name: str, resource: Resource, min_row_count: int = 0) -> Json:
+    """Like `edit_last_answer`, for the last answer of a named ranking's `resource` with at least `min_row_count` rows."""
+    reads = [read for read in history.ranking_reads if (read.ranking, read.resource) == (name, resource)]
+    read = [read for read in reads if read.answer and len(read.answer.get("ranking", [])) >= min_row_count][-1]
     read.answer = copy.deepcopy(read.answer or {})
     read.answer["version"] = read.answer.get("version", 0) + 10**6
     return read.answer
@@ -25,7 +26,8 @@ def delay_adoption(history: History) -> None:
 
 
 def drop_first_of_prefix(history: History) -> None:
-    answer = edit_ranking_answer(history, "bytes", "prefix")
+    """A prefix of one key would become the empty prefix, which is correct."""
+    answer = edit_ranking_answer(history, "bytes", "prefix", min_row_count=2)
     answer["ranking"] = [row | {"rank": row["rank"] - 1} for row in answer["ranking"][1:]]
     answer["k"] -= 1
 

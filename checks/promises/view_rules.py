@@ -7,14 +7,18 @@ from rules import FRESHNESS_SECONDS, Findings, Logs, describe_time, get_answered
 
 
 def list_expected_sites(history: History, read: Read) -> set[str]:
-    """Returns the sites that the view must reflect within 2 s: all without a fault, and the others while one is down."""
+    """Returns the sites that the view must reflect within 2 s: all without a fault, and the others while one is down.
+
+    A site that the run retires is expected as long as the view lists it as `active`.
+    """
     lost_sites = {outage.name for outage in history.site_outages if outage.contains_read(read)}
     lifetimes = find_lifetimes(history, read)
     is_promised = read.ranking == "default" or len(lifetimes) == 1 and lifetimes[0].is_freshness_promised
     if not is_promised or not lost_sites and not is_in_healthy_interval(history, read):
         return set()
     sites = {site for site in history.sites if all(is_member_during(history, lifetime, site, read) for lifetime in lifetimes)}
-    return sites - lost_sites - history.retired_sites
+    active_sites = {site["id"] for site in (read.answer or {"sites": []})["sites"] if site["state"] == "active"}
+    return sites - lost_sites - (history.retired_sites - active_sites)
 
 
 def list_reconnections(history: History, reads: list[Read]) -> list[Interval]:

@@ -47,3 +47,10 @@ of the two runs, and changed none of 300 streams of `KnownIdleMessagesTest`. The
 | Dead idle links in a failover, a site that reaches only followers, a bulk frame on a dropped connection, 60 ms for the current view | Each is a known issue with an expected failure |
 | 42.5 s to leave a relay; 1.5 s for a new ranking in `several-rankings.txt`; the waits of `FileDiskTest` and of the scenario `clocks` | No promise is shorter |
 | The exemption of a merge whose window is ahead can expire during a check | No seed has shown that |
+
+## Two planted errors that a run of `merge` missed
+
+| Planted error | Cause | Fix |
+|---|---|---|
+| `exclude_returned_site_during_outage` | It excludes the first site, which that run retired later. `view-freshness` exempted such a site from the run's start | The site is expected as long as the view lists it as `active` |
+| `drop_first_of_prefix` | The last prefix had one key, and the empty prefix is correct | It takes the last prefix with at least two keys |
