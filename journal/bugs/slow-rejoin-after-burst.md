@@ -17,3 +17,16 @@ sends the heartbeats. In the logs, the leader's first request arrives 24.3 s aft
 **Cost.** Two more private fields of Ratis are used. Another version of it fails the start.
 
 **Test.** `SnapshotTransferTest`. The `fast-links` run was not repeated.
+
+## Again, with chunks of 128 KiB
+
+The same fault failed at a load average of 140, after [the chunks had shrunk](slow-snapshot-ends-follower.md). A snapshot of 193 MB took 26 s.
+
+| Cause | Measured with that run's directories, on four busy cores | Fix |
+|---|---|---|
+| Each chunk has the group's configuration, which the follower writes and syncs even if it is unchanged | 12 to 13 s, and about 4.5 s with chunks of 2 MiB | Only the first and the last chunk have it, and one with a change: 5 to 9 s |
+| Ratis records a chunk as pending after it has sent it. An earlier reply fails the transfer, which a faster follower makes more likely | Found in the source. With a pause of 100 ms after 0.4% of the chunks, about 40 transfers in a row failed | A reply waits for the sender's next operation on the call. The first transfer then succeeded |
+
+*Wrong guess:* gRPC's initial window of 8 KiB. With 1 MiB the transfer took as long.
+
+**Test.** `SnapshotFlowControlTest`.

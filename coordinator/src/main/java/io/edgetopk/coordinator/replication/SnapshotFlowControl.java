@@ -8,6 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -22,6 +24,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.stub.AbstractStub;
 import org.apache.ratis.util.PeerProxyMap;
 import org.apache.ratis.util.function.CheckedFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits a snapshot's unanswered chunks, and ends the transfer as soon as its call fails. At its own limit, Ratis waits
@@ -96,6 +99,14 @@ final class SnapshotFlowControl implements ClientInterceptor {
     /** Ratis cancels a call whose chunk gets no reply in time, which also ends the wait for a permit. */
     private final class Transfer<Q, R> extends SimpleForwardingClientCall<Q, R> {
         private final Semaphore permits = new Semaphore(MAX_PENDING_CHUNKS);
+
+        /**
+         * Ratis records a chunk as pending only after it has sent it, and fails the transfer on an earlier reply. Its next
+         * operation on the call shows that it has recorded the chunk, and adds the permit for that reply.
+         */
+        private final Semaphore replyPermits = new Semaphore(-1);
+
+        private @Nullable LogEntryProto sentConfiguration;
         private volatile boolean isClosed;
 
         Transfer(ClientCall<Q, R> call) {
@@ -110,6 +121,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
                         @Override
                         public void onMessage(R reply) {
                             replyDeadlineMs.set(clock.getAsLong() + REPLY_TIMEOUT_MS);
+                            replyPermits.acquireUninterruptibly();
                             permits.release();
                             super.onMessage(reply);
                         }
@@ -132,6 +144,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
 
         @Override
         public void sendMessage(Q chunk) {
+            replyPermits.release();
             try {
                 permits.acquire();
             } catch (InterruptedException e) {
@@ -141,7 +154,34 @@ final class SnapshotFlowControl implements ClientInterceptor {
             if (isClosed) {
                 throw new IllegalStateException("the call of the snapshot transfer is closed");
             }
-            super.sendMessage(chunk);
+            super.sendMessage(removeRepeatedConfiguration(chunk));
+        }
+
+        @Override
+        public void halfClose() {
+            replyPermits.release();
+            super.halfClose();
+        }
+
+        @Override
+        public void cancel(@Nullable String message, @Nullable Throwable cause) {
+            replyPermits.release();
+            super.cancel(message, cause);
+        }
+
+        /** A follower writes and syncs the configuration of each chunk that has one, even if it is unchanged. */
+        @SuppressWarnings("unchecked") // Q is InstallSnapshotRequestProto.
+        private Q removeRepeatedConfiguration(Q chunk) {
+            if (!(chunk instanceof InstallSnapshotRequestProto request)) {
+                return chunk;
+            }
+            boolean isRepeated = request.getLastRaftConfigurationLogEntryProto().equals(sentConfiguration);
+            sentConfiguration = request.getLastRaftConfigurationLogEntryProto();
+            return isRepeated && !request.getSnapshotChunk().getDone()
+                    ? (Q) request.toBuilder()
+                            .clearLastRaftConfigurationLogEntryProto()
+                            .build()
+                    : chunk;
         }
     }
 }

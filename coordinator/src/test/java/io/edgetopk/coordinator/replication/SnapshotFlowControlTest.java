@@ -1,8 +1,14 @@
 package io.edgetopk.coordinator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
@@ -11,17 +17,24 @@ import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotFlowControlTest {
     private long nowMs;
     private final SnapshotFlowControl control = new SnapshotFlowControl(() -> nowMs);
     private ClientCall.Listener<InstallSnapshotReplyProto> listener;
+    private ClientCall<InstallSnapshotRequestProto, InstallSnapshotReplyProto> call;
+    private final List<InstallSnapshotRequestProto> sentChunks = new ArrayList<>();
+    private final AtomicInteger deliveredReplyCount = new AtomicInteger();
 
     @Test
     void slowTransferIsActiveUntilItEnds() {
         assertThat(control.isTransferActive()).isFalse();
         startTransfer();
+        sendChunk(1, false);
         for (int count = 0; count < 5; count++) {
+            sendChunk(1, false);
             nowMs += 59_000;
             assertThat(control.isTransferActive()).isTrue();
             listener.onMessage(InstallSnapshotReplyProto.getDefaultInstance());
@@ -41,12 +54,59 @@ class SnapshotFlowControlTest {
         assertThat(control.isTransferActive()).isFalse();
     }
 
+    @Test
+    void onlyTheFirstAndLastChunkAndAChangeHaveTheConfiguration() {
+        startTransfer();
+        List.of(5, 5, 5, 9, 9).forEach(configurationIndex -> sendChunk(configurationIndex, false));
+        sendChunk(9, true);
+
+        assertThat(sentChunks)
+                .extracting(InstallSnapshotRequestProto::hasLastRaftConfigurationLogEntryProto)
+                .containsExactly(true, false, false, true, false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sendMessage", "halfClose", "cancel"})
+    void replyIsDeliveredOnlyAfterTheNextOperationOfTheSender(String operation) throws InterruptedException {
+        startTransfer();
+        sendChunk(1, false);
+        var replyThread = new Thread(() -> listener.onMessage(InstallSnapshotReplyProto.getDefaultInstance()));
+        replyThread.setDaemon(true);
+        replyThread.start();
+        await().atMost(TestGroup.TIMEOUT)
+                .until(replyThread::getState, List.of(Thread.State.WAITING, Thread.State.TERMINATED)::contains);
+        assertThat(deliveredReplyCount).hasValue(0);
+
+        switch (operation) {
+            case "sendMessage" -> sendChunk(1, false);
+            case "halfClose" -> call.halfClose();
+            default -> call.cancel("timeout", null);
+        }
+
+        replyThread.join(TestGroup.TIMEOUT.toMillis());
+        assertThat(deliveredReplyCount).hasValue(1);
+    }
+
+    private void sendChunk(long configurationIndex, boolean isLast) {
+        call.sendMessage(InstallSnapshotRequestProto.newBuilder()
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setDone(isLast))
+                .setLastRaftConfigurationLogEntryProto(
+                        LogEntryProto.newBuilder().setIndex(configurationIndex))
+                .build());
+    }
+
     private void startTransfer() {
-        control.interceptCall(
-                        RaftServerProtocolServiceGrpc.getInstallSnapshotMethod(),
-                        CallOptions.DEFAULT,
-                        new RecordingChannel())
-                .start(new ClientCall.Listener<>() {}, new Metadata());
+        call = control.interceptCall(
+                RaftServerProtocolServiceGrpc.getInstallSnapshotMethod(), CallOptions.DEFAULT, new RecordingChannel());
+        call.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onMessage(InstallSnapshotReplyProto reply) {
+                        deliveredReplyCount.incrementAndGet();
+                    }
+                },
+                new Metadata());
     }
 
     private final class RecordingChannel extends Channel {
@@ -69,7 +129,9 @@ class SnapshotFlowControlTest {
                 public void halfClose() {}
 
                 @Override
-                public void sendMessage(Q message) {}
+                public void sendMessage(Q message) {
+                    sentChunks.add((InstallSnapshotRequestProto) message);
+                }
             };
         }
 
