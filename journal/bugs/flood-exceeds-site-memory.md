@@ -11,4 +11,4 @@
 - **Result:** one run each on four cores had a peak of 1,046 MiB in 75 million events at full speed, and of 1,026 MiB in 90 million at 200,000 a second.
 - **Cost:** a site with a large heap spills earlier. 5 million recurring keys still cause no spill with 1 GiB.
 - **Limit:** nothing bounds the heap itself, so one above about 600 MiB would still pass 1 GiB. It was 440 MiB at the end of the second run, and grew slowly.
-- **Tests:** `HeapAccountingTest`.
+- **Tests:** `HeapAccountingTest` and `SiteCommandTest`.

@@ -31,7 +31,7 @@ that ranking and delays its final answers. Leaving once a window is empty was no
 `first` and `watermark` no longer suffice to recount such a site: the checkers also need the labels of the process that saved each batch, and the load
 tools do not have them. The hello, `Open`, the snapshot and the registration of version 4 have one more list. A site of release 0.3 still deletes its counts.
 
-**Tests.** `LabelChangeTest`, `CurrentViewIT`, `PeriodCloserTest`, the simulator's P2 and P3, the promise check's `labels`, and the scenarios `regional-rankings`,
+**Tests.** `LabelChangeTest`, `CurrentViewIT`, `ClosedPeriodIT`, `PeriodCloserTest`, the simulator's P2 and P3, the promise check's `labels`, and the scenarios `regional-rankings`,
 `labels-lost-with-unreported-events` and `former-member-is-merged`.
 
 **A bug of the fix,** found by a model testing it: a merge counted as complete only once the receiver had reported it in its retained rankings too, to which no merge adds. The inner site of two nested merges

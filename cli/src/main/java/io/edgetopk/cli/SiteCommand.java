@@ -73,8 +73,13 @@ final class SiteCommand implements Callable<Integer> {
     /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
     @Override
     public Integer call() throws IOException, InterruptedException {
+        new SiteServer(createSettings()).run(address -> {});
+        return 0;
+    }
+
+    SiteServerSettings createSettings() throws IOException {
         int linkBytesPerSecond = (int) Math.min((long) linkKilobitsPerSecond * BYTES_PER_KILOBIT, Integer.MAX_VALUE);
-        var settings = new SiteServerSettings(
+        return new SiteServerSettings(
                 new SiteSettings(node.getId(), linkBytesPerSecond, new TreeMap<>(labels)),
                 node.getDataDirectory(),
                 StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes))
@@ -84,7 +89,5 @@ final class SiteCommand implements Callable<Integer> {
                 mirrors.stream().map(Addresses::parse).toList(),
                 httpOptions.createSettings(node.getTlsDirectory()),
                 httpThreadCount);
-        new SiteServer(settings).run(address -> {});
-        return 0;
     }
 }

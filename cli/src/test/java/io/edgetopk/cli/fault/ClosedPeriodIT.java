@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
+import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.IngestAck;
 import io.edgetopk.client.api.Json;
@@ -20,13 +21,13 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,6 +44,8 @@ class ClosedPeriodIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int K = 20;
     private static final int GRACE_SECONDS = 10;
+    private static final List<String> REGIONAL_SITE_IDS = List.of("s1", "s2");
+    private static final String LABEL_OPTION = "--label=region=eu";
 
     /** An acknowledged record. */
     private record Event(String siteId, long position, String key, long bytes, Instant time, Instant savedAt) {}
@@ -60,7 +63,13 @@ class ClosedPeriodIT {
                 .siteCount(3)
                 .coordinatorCount(3)
                 .basePort(0);
-        cluster = new FaultCluster(settings.build(), false, UnaryOperator.identity());
+        cluster = new FaultCluster(
+                settings.build(),
+                false,
+                spec -> REGIONAL_SITE_IDS.contains(spec.id())
+                        ? spec.withCommand(Stream.concat(spec.command().stream(), Stream.of(LABEL_OPTION))
+                                .toList())
+                        : spec);
     }
 
     @AfterAll
@@ -146,6 +155,28 @@ class ClosedPeriodIT {
         await().atMost(TIMEOUT).until(this::countSitesWithCopy, count -> count == 0);
     }
 
+    /** The period awaits s1, so the result is the same whether its restart ends before or after the hour. */
+    @Test
+    void finalAnswerKeepsTheEventsOfASiteThatRestartsWithoutItsLabel() throws Exception {
+        createRanking("regional", Duration.ofSeconds(30), "--sites=region=eu");
+        waitForRanking(answer -> answer.sites().size() == REGIONAL_SITE_IDS.size());
+        postBatch("s1", Collections.nCopies(50, "/a"), 1, end.minusMillis(1));
+        postBatch("s2", Collections.nCopies(30, "/b"), 1, end.minusMillis(1));
+        waitForRanking(answer -> answer.ranking().size() == 2);
+
+        cluster.stopNode("s1");
+        NodeSpec spec = cluster.getSpec("s1");
+        cluster.startNode(spec.withCommand(spec.command().stream()
+                .filter(argument -> !argument.equals(LABEL_OPTION))
+                .toList()));
+
+        TopK answer = waitForPeriod("c1", PeriodAnswer::isFinal).answer();
+        assertThat(answer.ranking()).containsExactly(new TopK.Entry(1, "/a", 50, 50), new TopK.Entry(2, "/b", 30, 30));
+        assertThat(answer.total()).isEqualTo(80);
+        assertThat(answer.scope()).isEqualTo(TopK.Scope.ALL);
+        assertThat(answer.excludedSites()).isEmpty();
+    }
+
     private long countSitesWithCopy() {
         String fileName = Long.toString(end.toEpochMilli() - 1);
         return cluster.getSiteIds().stream()
@@ -160,14 +191,19 @@ class ClosedPeriodIT {
     }
 
     private void createRanking(String newName) throws IOException, InterruptedException {
+        createRanking(newName, Duration.ofSeconds(20), "--weight=bytes");
+    }
+
+    private void createRanking(String newName, Duration timeUntilEnd, String option)
+            throws IOException, InterruptedException {
         String leaderId = cluster.waitForLeader();
         name = newName;
         events.clear();
-        end = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+        end = Instant.now().plus(timeUntilEnd).truncatedTo(ChronoUnit.SECONDS);
         ZoneOffset zone = ZoneOffset.ofTotalSeconds(3600 - (int) (end.getEpochSecond() % 3600));
-        String options = " --window=hour --weight=bytes --k=%d --grace=%ds --time-zone=%s";
+        String options = " --window=hour %s --k=%d --grace=%ds --time-zone=%s";
         cluster.runAdminCommand(leaderId, (Object[])
-                ("rankings create " + name + options.formatted(K, GRACE_SECONDS, zone)).split(" ", -1));
+                ("rankings create " + name + options.formatted(option, K, GRACE_SECONDS, zone)).split(" ", -1));
     }
 
     /** Posts events of the period until 3 s after its end, and some of the next one. */
@@ -189,24 +225,26 @@ class ClosedPeriodIT {
             List<String> keys = random.doubles(200)
                     .mapToObj(value -> "/" + (int) Math.pow(2000, value))
                     .toList();
-            long bytes = random.nextLong(1, 1000);
-            var body = new StringBuilder();
-            keys.forEach(
-                    key -> body.append("{\"key\":\"%s\",\"bytes\":%d,\"time\":\"%s\"}\n".formatted(key, bytes, time)));
-            HttpRequest request = HttpRequest.newBuilder(
-                            cluster.getSpec(siteId).url().resolve("/v1/events?time_field=time"))
-                    .header("Content-Type", "application/x-ndjson")
-                    .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
-                    .build();
-            IngestAck ack = await().atMost(TIMEOUT)
-                    .pollDelay(Duration.ZERO)
-                    .ignoreExceptionsInstanceOf(IOException.class)
-                    .until(() -> sendBatch(request), result -> result != null);
-            Instant savedAt = Instant.ofEpochMilli(ack.timeMs());
-            for (int index = 0; index < keys.size(); index++) {
-                Instant countedAt = time.isAfter(savedAt) ? savedAt : time;
-                events.add(new Event(siteId, ack.first() + index, keys.get(index), bytes, countedAt, savedAt));
-            }
+            postBatch(siteId, keys, random.nextLong(1, 1000), time);
+        }
+    }
+
+    private void postBatch(String siteId, List<String> keys, long bytes, Instant time) {
+        var body = new StringBuilder();
+        keys.forEach(key -> body.append("{\"key\":\"%s\",\"bytes\":%d,\"time\":\"%s\"}\n".formatted(key, bytes, time)));
+        HttpRequest request = HttpRequest.newBuilder(
+                        cluster.getSpec(siteId).url().resolve("/v1/events?time_field=time"))
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+                .build();
+        IngestAck ack = await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> sendBatch(request), result -> result != null);
+        Instant savedAt = Instant.ofEpochMilli(ack.timeMs());
+        for (int index = 0; index < keys.size(); index++) {
+            Instant countedAt = time.isAfter(savedAt) ? savedAt : time;
+            events.add(new Event(siteId, ack.first() + index, keys.get(index), bytes, countedAt, savedAt));
         }
     }
 
@@ -254,6 +292,12 @@ class ClosedPeriodIT {
                 .forEachOrdered(count -> ranking.add(
                         new TopK.Entry(ranking.size() + 1, count.getKey(), count.getValue(), count.getValue())));
         return ranking;
+    }
+
+    private void waitForRanking(Predicate<TopK> condition) {
+        await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(IOException.class)
+                .until(() -> cluster.fetchResource("c1", "/v1/rankings/" + name, TopK.class), condition);
     }
 
     private PeriodAnswer waitForPeriod(String coordinatorId, Predicate<PeriodAnswer> condition) {
