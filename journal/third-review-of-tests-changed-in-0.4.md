@@ -29,3 +29,6 @@ of a9a3bf7, d8cf40e, 275930b and 83c1905. A row that names no run was only read.
 | The README's known issues | | By a script: each of the 34 rows names a test that exists, and each of the 40 cases has a row. No row has the [slow fallback from UDP](bugs/slow-fallback-when-udp-ends-at-once.md), or the [gap that a leader's clock hides](bugs/adoption-gaps-were-misjudged.md) (6) |
 
 `.ci/run` did not change.
+
+The merge of a fork, and with it `ForkIT`, was [undone](bugs/forked-events-are-never-counted.md) after this review, and its known-bug case restored. The two waits of `Liveness` are repaired as proposed, and `ClosedPeriodIT`
+and `SiteCommandTest` cover the two deleted cases that had no test.

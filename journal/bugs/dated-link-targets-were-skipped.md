@@ -16,3 +16,7 @@
 **Cost.** None.
 
 **Test.** `VanishedFileTest.readsEachDatedFileThatALinkHasNamed`, and one beside it for each regression.
+
+Another model then found three more. A port after the date passed for a time of day, so the digits must now form a valid time. An earlier file that was edited during a stop was new, so its date
+decides. A link and its own target could be followed together, as in every release, and are refused. An edit of the previous target just after a move still counts twice, as
+[after any rotation](edited-copies-count-twice.md); those files were not read before.

@@ -7,7 +7,7 @@
 | A script rewrites `access.log.1` with `sed -i`, as to mask client addresses | The file had a rotated name and unknown content, so it was new | Without a rotation no generation is new. If a rotated file has vanished or has a backup's name, the file is left out with a notice. If that file had unshipped lines, `ship` stops |
 | A log is copied and continues in both directories, and one branch returns beside the other | Only a prefix was a copy | A new file whose first KiB equals another generation's, and has two different records with times, stops `ship` |
 
-The file must also fit the vanished one's position among the names. A model that read the first version saw that `renamecopy` could otherwise lose a new generation.
+The file must also fit the vanished one's position among the names. A model that read the first version saw that `renamecopy` could otherwise lose a new generation. Another showed that after a rename by hand, so a backup's name must begin with the file's.
 
 **What remains.** If the rotation and the edit both happen between two polls, as in `postrotate` or while `ship` is down, or the common part is under 1 KiB, the file counts again. The first leaves
 the same directory as two rotations of which the older file was deleted. There the file is new, and leaving it out would lose it. Only a comparison of parsed records could tell, and an edit

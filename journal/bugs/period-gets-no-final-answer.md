@@ -23,6 +23,8 @@ Keeping the counts until then would close that gap, but a rebuild in it would pr
 `final` only after the copy would close both. It needs a replicated mark of the copy, and a rebuild that reads the copies before it proves anything; that was not attempted.
 `operator/rebuild-loses-uncopied-final-answer` in `checks/known-bugs` shows it.
 
+**A bug of the fix,** found by a model testing it: an expired answer returned from a site after a restart, because the retention is unknown for the first seconds of a term. Nothing is restored then.
+
 **Cost.** Three copies of each answer on the sites' disks, for the retention and one more period, with keys of other sites of that ranking. For each period, three messages on each of
 a site's links, and the copy at an eighth of three sites' links. The WAN benchmark runs the protocol alone, and does not count them.
 

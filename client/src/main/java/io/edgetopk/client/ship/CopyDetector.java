@@ -79,7 +79,9 @@ final class CopyDetector {
             FileCursor cursor = cursors.get(index);
             FileStatus match = matcher.getMatch(index);
             if (cursor.kind() == Kind.ROTATED
-                    && (match == null || listing.others().contains(match))
+                    && (match == null
+                            || (match.path().toString().startsWith(file.path().toString())
+                                    && listing.others().contains(match)))
                     && matcher.preservesOrder(index, file)) {
                 hasVanishedFile = true;
                 if (match == null && cursor.hasRemainingContent() && !matcher.isOpenAndRotated(index)) {

@@ -174,8 +174,11 @@ final class CursorMatcher {
      */
     boolean isOldGeneration(FileStatus file) {
         boolean isUnordered = listing.unorderedFiles().contains(file);
-        if (cursors.isEmpty() && isUnordered && RotationNames.isDatedSibling(listing.target(), file.path())) {
-            return true; // The first run could not list it, because the link did not exist yet.
+        // Without cursors, the first run could not list it, because the link did not exist yet.
+        if (isUnordered
+                && RotationNames.isDatedSibling(listing.target(), file.path())
+                && (cursors.isEmpty() || precedesKnownGenerations(file))) {
+            return true;
         }
         // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.
         return (isUnordered || precedesKnownGenerations(file)) && (predatesCursors(file) || !canHaveNewGenerations());

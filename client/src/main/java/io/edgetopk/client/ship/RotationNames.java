@@ -17,7 +17,10 @@ final class RotationNames {
 
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
-    private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}([._-]?[0-9]{2}){1,5}|[0-9]{10})\\z");
+    /** A month, and optionally its day, hour, minute and second; or a Unix time. */
+    private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}[._-]?(0[1-9]|1[0-2])"
+            + "([._-]?[0-3][0-9]([._-]?([01][0-9]|2[0-3])([._-]?[0-5][0-9]){0,2})?)?|[0-9]{10})\\z");
+
     private static final int MAX_TARGET_INDEX_LENGTH = 3;
 
     /**

@@ -390,11 +390,12 @@ public final class Shipper {
                 Path target = targetsByPath.getOrDefault(path, path);
                 Path otherTarget = targetsByPath.getOrDefault(other, other);
                 if (RotationNames.isRotationOf(path, other)
+                        || (target.equals(otherTarget) && !path.equals(other))
                         || RotationNames.isRotationOfLinkTarget(target, otherTarget)
                         || (!target.equals(path.toAbsolutePath())
                                 && RotationNames.isDatedSibling(target, otherTarget))) {
                     throw new IOException("cannot follow both " + path + " and " + other
-                            + ": the second has the name of a rotation of the first, and would count twice");
+                            + ": the second is the first or is named like its rotation, and would count twice");
                 }
             }
         }

@@ -68,6 +68,19 @@ class EditedCopyTest extends ShipTestBase {
     }
 
     @Test
+    void newRotationIsNoEditOfAFileThatWasRenamedByHand() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        log.rotateByRename();
+        log.append(B);
+        assertFollowed(A + B);
+        follower.close();
+        Files.move(log.getPath(".1"), log.getPath("-incident"));
+        log.appendTo(".1", C);
+        assertFollowed(A + B + C);
+    }
+
+    @Test
     void stopsAtARewrittenFileThatHadUnshippedLines() throws IOException {
         log.append(A);
         assertFollowed(A);

@@ -192,6 +192,31 @@ class VanishedFileTest extends ShipTestBase {
     }
 
     @Test
+    void portAfterADateIsNoTimeOfDay() {
+        assertThat(RotationNames.isDatedSibling(Path.of("/log.20270108.8080"), Path.of("/log.20270109.8443")))
+                .isFalse();
+        assertThat(RotationNames.isDatedSibling(Path.of("/log.2027-01-08-2330"), Path.of("/log.2027-01-09-0000.gz")))
+                .isTrue();
+    }
+
+    @Test
+    void earlierDatedFileThatIsEditedDuringAStopIsNotNew() throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("access_log"));
+        target.appendTo(".20270107", A);
+        target.appendTo(".20270108", B);
+        Path link = Files.createSymbolicLink(log.getPath(""), target.getPath(".20270108"));
+        assertFollowed(B);
+        follower.close();
+        Files.delete(target.getPath(".20270107"));
+        target.appendTo(".20270107", "edited\n");
+        target.appendTo(".20270109", C);
+        Files.delete(link);
+        Files.createSymbolicLink(link, target.getPath(".20270109"));
+        assertFollowed(B + C);
+    }
+
+    @Test
     void rotationsOfADatedTargetKeepTheirOrder() throws IOException {
         configure("format=csv", false);
         var target =
@@ -288,7 +313,7 @@ class VanishedFileTest extends ShipTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({"'', .80", "'', -20270101", "-20270102, -20270101"})
+    @CsvSource({"'', ''", "'', .80", "'', -20270101", "-20270102, -20270101"})
     void refusesALinkToARotationOfAnotherLinksTarget(String suffix, String otherSuffix) throws IOException {
         log.appendTo(suffix, A);
         log.appendTo(otherSuffix, B);

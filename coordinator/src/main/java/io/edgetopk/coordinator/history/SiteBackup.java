@@ -35,7 +35,7 @@ final class SiteBackup {
      * What the replica knows of its cluster.
      *
      * @param directories by id, those of the periods of the calendar rankings whose history is complete
-     * @param oldestMs the start of the retention
+     * @param oldestMs the start of the retention, which is negative while the time is unknown
      */
     record Scope(long clusterId, Map<Integer, String> directories, long oldestMs, boolean isLeader) {}
 
@@ -105,7 +105,9 @@ final class SiteBackup {
     private void startTransfers(Scope scope, int rankingId, String directory, List<BackupPeer> members, long nowMs)
             throws IOException {
         NavigableSet<Long> localTimesMs = files.listTimes(directory).tailSet(scope.oldestMs(), true);
-        startDownloads(rankingId, localTimesMs, scope.oldestMs(), members, nowMs);
+        if (scope.oldestMs() >= 0) { // A site keeps an expired answer until its next list.
+            startDownloads(rankingId, localTimesMs, scope.oldestMs(), members, nowMs);
+        }
         // A site that has not sent its first list may have the copies.
         if (scope.isLeader()
                 && members.stream()

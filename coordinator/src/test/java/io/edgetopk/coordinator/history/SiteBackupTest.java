@@ -86,6 +86,21 @@ class SiteBackupTest {
     }
 
     @Test
+    void restoresNothingWhileTheStartOfTheRetentionIsUnknown() throws IOException {
+        addSites(3);
+        startReplica();
+        runForSeconds(30);
+        oldestMs = -1;
+        restartWithEmptyDisk();
+        runForSeconds(30);
+        assertThat(files.listTimes(DIRECTORY)).isEmpty();
+
+        oldestMs = FIRST_MS + 1;
+        runForSeconds(30);
+        assertThat(files.listTimes(DIRECTORY)).containsExactly(SECOND_MS);
+    }
+
+    @Test
     void followerWithAnEmptyDiskRestoresEachAnswerFromOneOfThreeCopies() throws IOException {
         addSites(8);
         startReplica();

@@ -34,7 +34,8 @@ final class BrowserPolicy {
         }
         boolean isRead =
                 request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
-        if ((isRead ? checksHost : checksHostOfWrites) && scope != AccessScope.PUBLIC && isRebindable(host)) {
+        boolean isOfSender = !isRead || request.uri().equals("/v1/status"); // A sender first reads the log id there.
+        if ((isOfSender ? checksHostOfWrites : checksHost) && scope != AccessScope.PUBLIC && isRebindable(host)) {
             throw new HttpException(
                     403,
                     "forbidden",

@@ -411,6 +411,16 @@ class HttpServerTest {
                 .contains(" " + status + " ");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 200", "false, 403"})
+    void insecureServerGivesASenderItsStatusUnderAnyName(boolean allowsInsecure, int status) throws Exception {
+        router.addRoute("GET", "/v1/status", AccessScope.ANY, request -> Response.ofText(200, "ready"));
+        startServer(
+                new HttpSettings(PLAIN.address(), Optional.empty(), AccessTokens.NONE, allowsInsecure, PLAIN.limits()));
+        assertThat(exchangeRaw("GET /v1/status HTTP/1.0\r\nHost: edge.example.org\r\n\r\n"))
+                .contains(" " + status + " ");
+    }
+
     @Test
     void decodesRawUtf8InTheTargetAndRefusesOtherBytes() throws Exception {
         router.addRoute(
