@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Checks the answers and certificates of one ranking, from its creation until its deletion. */
@@ -42,6 +43,7 @@ public final class RankingInvariants {
     private boolean hasAnswer;
     private boolean isRebuilt;
     private boolean hasHadDormantKeys;
+    private boolean hasExceededOffsetLimit;
 
     RankingInvariants(
             Map<String, ExpectedLog> expectedLogs,
@@ -195,23 +197,29 @@ public final class RankingInvariants {
     /**
      * The offsets of a site that has left would block every near-tie of the key. If a total still has them, they are part
      * of the sum over any one holder, so those sums add up to too much. The coordinator can subtract them while it has
-     * room for single offsets, up to 2^24.
+     * room for single offsets, up to 2^24. Once the ranking has had more than {@code maxOffsetCount}, the keys that lack them are exempt.
      */
-    public void checkOffsetSums(Verification verification) {
+    public void checkOffsetSums(Verification verification, long maxOffsetCount) {
+        hasExceededOffsetLimit |=
+                (long) verification.dormantKeys().getKeyCount() * expectedLogs.size() > maxOffsetCount;
+        Predicate<Key> isExempt =
+                key -> hasExceededOffsetLimit && verification.dormantKeys().lacksSiteOffsets(key);
         Set<String> siteIds = verification.certificates().keySet();
         Map<Key, Long> expectedSums = new HashMap<>();
         for (String siteId : siteIds) {
             verification.dormantKeys().sumOffsets(Set.of(siteId)).forEach((key, offset) -> {
                 long maxOffset =
                         Objects.requireNonNull(certificates.get(siteId)).getMaxOffset(key);
-                if (offset > maxOffset) {
+                if (offset > maxOffset && !isExempt.test(key)) {
                     throw new PromiseViolation("liveness: key=" + key + " has offset=" + offset + " at site=" + siteId
                             + ", above its true count with headroom=" + maxOffset);
                 }
                 expectedSums.merge(key, offset, Long::sum);
             });
         }
-        Map<Key, Long> sums = verification.dormantKeys().sumOffsets(siteIds);
+        Map<Key, Long> sums = new HashMap<>(verification.dormantKeys().sumOffsets(siteIds));
+        sums.keySet().removeIf(isExempt);
+        expectedSums.keySet().removeIf(isExempt);
         if (!sums.equals(expectedSums)) {
             throw new PromiseViolation(
                     "liveness: offsetSums=" + sums + " at " + siteIds + ", expected " + expectedSums);

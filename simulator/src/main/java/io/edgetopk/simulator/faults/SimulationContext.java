@@ -63,6 +63,9 @@ final class SimulationContext implements ClusterObserver {
     private static final int MAX_STALLED_COMMIT_LATENCY_US = 4_000_000;
     private static final long BARRIER_RETRY_DELAY_US = 100 * MILLISECOND_US;
 
+    /** The coordinator keeps this many single offsets of dormant keys for each entry of its limit, over all rankings. */
+    private static final long SITE_OFFSETS_PER_ENTRY = 2;
+
     /** A new session repairs a disagreement of the two ends, so no answer would show it. */
     private static final Pattern PROTOCOL_ERROR = Pattern.compile("malformed frame|invalid report");
 
@@ -225,7 +228,11 @@ final class SimulationContext implements ClusterObserver {
             protocol.getRankings().forEach(this::traceChangedAnswers);
         }
         if (checker.checkEntry(protocol, index, entry) && isCombined) {
-            protocol.listVerifications(RankingDefinition.DEFAULT_NAME).forEach(checker.getDefault()::checkOffsetSums);
+            long maxOffsetCount = SITE_OFFSETS_PER_ENTRY
+                    * replica.getSettings().maxTrackedEntries()
+                    / Math.max(1, checker.getRankings().size());
+            protocol.listVerifications(RankingDefinition.DEFAULT_NAME)
+                    .forEach(verification -> checker.getDefault().checkOffsetSums(verification, maxOffsetCount));
         }
         protocol.getAnswer().ifPresent(answer -> answer.sites().forEach(this::recordFeatures));
         if (checker.getRankings().values().stream()
