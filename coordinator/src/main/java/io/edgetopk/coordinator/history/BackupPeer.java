@@ -129,7 +129,7 @@ final class BackupPeer {
         return Optional.of(request);
     }
 
-    /** @throws MalformedDataException if {@code reply} does not fit the request */
+    /** Throws {@link MalformedDataException} if {@code reply} is a failure, or does not fit the request. */
     Optional<Download> handleReply(BackupMessage reply) {
         Request answered = isAwaitingReply ? request : null;
         isAwaitingReply = false;

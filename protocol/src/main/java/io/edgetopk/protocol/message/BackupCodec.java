@@ -82,7 +82,7 @@ public final class BackupCodec {
         return writer.toByteArray();
     }
 
-    /** @throws MalformedDataException if the frame is invalid */
+    /** Decodes one frame, and throws {@link MalformedDataException} if it is invalid. */
     public static BackupMessage decode(byte[] frame) {
         var reader = new BitReader(frame);
         reader.readBits(Byte.SIZE);
