@@ -44,8 +44,8 @@ final class DatagramServer implements DatagramPath.Factory {
         this.restartReplyPeriod = restartReplyPeriod;
     }
 
-    /** Binds the UDP port with the number of {@code listener}'s TCP port, and closes it with that one. */
-    void listen(EventLoops loops, Listener listener) {
+    /** Binds the UDP port with the number of {@code listener}'s TCP port, and closes it with that one. Returns false if it cannot. */
+    boolean listen(EventLoops loops, Listener listener) {
         listenStartNanos = System.nanoTime();
         socket = new DatagramSocket(loops, loops.getNextLoop(), listener.getAddress(), this::dispatchDatagram);
         ChannelFuture bound = socket.getBound().awaitUninterruptibly();
@@ -57,6 +57,7 @@ final class DatagramServer implements DatagramPath.Factory {
                     Addresses.format(listener.getAddress()),
                     bound.cause().getMessage());
         }
+        return bound.isSuccess();
     }
 
     @Override

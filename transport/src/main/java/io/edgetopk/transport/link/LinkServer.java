@@ -36,6 +36,7 @@ public final class LinkServer {
     public static final int MAX_CONNECTIONS = 20_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+    private static final int MAX_PORT_ATTEMPTS = 5;
 
     /** As many as the accept backlog, so that every site of a large cluster can connect at once. */
     private static final int MAX_HANDSHAKES = 4096;
@@ -86,11 +87,14 @@ public final class LinkServer {
 
     /** Listens on TCP and, at a coordinator, on the UDP port of the same number. Call it once. */
     public Listener listen(InetSocketAddress address) throws IOException {
-        Listener bound = loops.listen(address, this::acceptConnection);
-        if (isCoordinator) {
-            datagrams.listen(loops, bound);
+        // For port 0 the kernel chooses a free TCP port, whose number may be in use for UDP.
+        for (int attemptsLeft = address.getPort() == 0 ? MAX_PORT_ATTEMPTS : 1; ; attemptsLeft--) {
+            Listener bound = loops.listen(address, this::acceptConnection);
+            if (!isCoordinator || datagrams.listen(loops, bound) || attemptsLeft == 1) {
+                return bound;
+            }
+            bound.close();
         }
-        return bound;
     }
 
     private void acceptConnection(Channel channel) {

@@ -167,7 +167,8 @@ class LinkTest {
         Link accepted = serverEvents.links.take();
         accepted.expectFrame(60_000);
         await().until(accepted::usesDatagrams);
-        link.setReading(false);
+        // As a site does, on the I/O thread: a call from another leaves one read pending.
+        link.getChannel().eventLoop().submit(() -> link.setReading(false)).sync();
         for (int count = 0; count < DatagramPath.MAX_DATAGRAMS_WHILE_SUSPENDED; count++) {
             accepted.send(createFrame(1), Delivery.ROUTINE, 1_000_000);
             assertThat(clientEvents.frames.poll(5, TimeUnit.SECONDS)).hasSize(1);
