@@ -3,6 +3,11 @@
 - **Found by:** the simulator, in one of 11,200 seeds (10241 at the time).
 - **Symptom:** from 13 s after the last event, an idle site answered about 46 plans of 44 keys a second, until the check failed 13 s later.
   The run had a low limit on entries, tied keys, and retired and merged sites. No answer was wrong.
-- **Cause:** two watch lists of 57 keys alternate, and leave 36 and 5 keys unproved. Neither is truncated, and
-  `Planner.repeatsReactivation` detects only truncated lists. The answer stays `blocked` with `state_limit`.
-- **Not fixed,** for lack of time, and there is no expected failure. Counting the reactivated keys of every list was not tried.
+- **Cause:** two watch lists of 57 keys alternated, and left 36 and 5 keys unproved. Neither was truncated, and
+  `Planner.repeatsReactivation` detected only truncated lists. The answer stays `blocked` with `state_limit`.
+- **Fix:** `ReactivationHistory` also refuses to return to a list with a dormant key that was adopted at the same cuts and limits.
+  On the commit that showed the bug, the seed's trace is unchanged up to the repetition, and the run then passes.
+- **Rejected:** counting the reactivated keys of every list passed the seed too, but would refuse a new list that adds needed keys.
+- **Cost:** none known. A blocked ranking tries that list again after the next event.
+- **Test:** `ReactivationHistoryTest`, of the rule alone. A later change of the simulator's waits has moved the seed, and a search
+  of scripted histories for 100 s found no other.

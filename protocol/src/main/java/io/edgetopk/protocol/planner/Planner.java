@@ -90,8 +90,8 @@ public final class Planner {
     /** True while the capacity limits the watch list. More rounds would not help, so it changes only at reviews. */
     private boolean watchListFull;
 
-    /** The dormant keys that truncated watch lists have named since {@link #reactivatedCuts} and the limits last changed. */
-    private final Set<Key> reactivatedKeys = new HashSet<>();
+    /** The watch lists since {@link #reactivatedCuts} and the limits last changed. */
+    private final ReactivationHistory reactivations = new ReactivationHistory();
 
     private List<Coverage> reactivatedCuts = List.of();
 
@@ -230,7 +230,7 @@ public final class Planner {
             // A list that reactivates dormant keys is one of several steps, and its keys become dormant after it.
             watchListFull = allocation.truncated()
                     && allocation.watchList().keySet().stream().noneMatch(key -> isDormant(key, trends));
-            reactivatedKeys.addAll(listReactivatedKeys(allocation, trends));
+            reactivations.recordStep(describeStep(allocation, trends));
             borderPolicy.recordPlan(allocation.newKeysPerSite(), input.nowMs());
         }
     }
@@ -243,23 +243,24 @@ public final class Planner {
         }
     }
 
-    /** A released key can get the bound that it had before. Lists that each hold a part of such keys would alternate for ever. */
     private boolean repeatsReactivation(Outlook outlook, Limits limits, Allocation allocation) {
         List<Coverage> cuts = outlook.input().getReachableCertificates().stream()
                 .map(certificate -> certificate.coverage())
                 .toList();
         if (!cuts.equals(reactivatedCuts) || !limits.equals(targets.limits())) {
             reactivatedCuts = cuts;
-            reactivatedKeys.clear();
+            reactivations.clear();
         }
-        List<Key> keys = listReactivatedKeys(allocation, outlook.trends());
-        return !keys.isEmpty() && reactivatedKeys.containsAll(keys);
+        return reactivations.isRepetition(
+                describeStep(allocation, outlook.trends()), targets.watchList().keySet());
     }
 
-    private static List<Key> listReactivatedKeys(Allocation allocation, Map<Key, Trend> trends) {
-        return allocation.watchList().keySet().stream()
-                .filter(key -> allocation.truncated() && isDormant(key, trends))
-                .toList();
+    private static ReactivationHistory.Step describeStep(Allocation allocation, Map<Key, Trend> trends) {
+        Set<Key> keys = allocation.watchList().keySet();
+        return new ReactivationHistory.Step(
+                keys,
+                keys.stream().filter(key -> isDormant(key, trends)).collect(Collectors.toSet()),
+                allocation.truncated());
     }
 
     private RoundCause findRoundCause(VerificationResult result) {
