@@ -32,3 +32,28 @@ of a9a3bf7, d8cf40e, 275930b and 83c1905. A row that names no run was only read.
 
 The merge of a fork, and with it `ForkIT`, was [undone](bugs/forked-events-are-never-counted.md) after this review, and its known-bug case restored. The two waits of `Liveness` are repaired as proposed, and `ClosedPeriodIT`
 and `SiteCommandTest` cover the two deleted cases that had no test.
+
+## From 3b736cd to 0748324
+
+Again a model that wrote none of the changes read them. A row that names no run was only read.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `Simulation.failOver` | 20 s for 11 s after a power loss, if a NAT has dropped all idle links of a site with UDP | Weaker, with a reason: P4 has stated the 20 s since 0.2.0. In a run seed 4862 took 12.25 s, and none of 168 failovers under NAT restarts got the allowance. **Weaker** (7) for the other sites, which get the 20 s too. Seed 4862 passed with 11 s for them in the current view. The README's known issue lacks the 20 s (8) |
+| `RankingInvariants.checkOffsetSums` | Exempts a key without single offsets, once the ranking has exceeded the room for them | Weaker, with a reason: the protocol documents that such a sum is only an upper bound, which `TrueCertificates` still checks. In a run the exemption began in 2 of 131 combined seeds, and both planted bugs in these sums were caught |
+| `Liveness` | The 3 s extend no wait beyond 30 s, and end with the check of freshness; the last two waits share a deadline | Stricter: it corrects 1 and 2. At a low limit those two waits can still take 33 s together |
+| `SimulatedSite`, `SimulatedProducer`, `CurrentViewIT` | 83c1905 and 275930b | As in the first table |
+| `view_rules.py` | A site that the run retires is expected while the view lists it as `active` | Stricter. It was exempt for the whole run |
+| `planted_ranking_errors.py` | `drop_first_of_prefix` takes a prefix of at least two keys | As strict. The empty prefix was no error, and the other errors edit the same answers |
+| `SnapshotFlowControlTest` | The slow transfer sends a chunk before each reply; two more tests | Stricter, with the same times and assertions. A reply now waits for the sender's next operation |
+| `TestGroup` | A dropped connection also loses the entries of its open calls | Stricter: a harder fault, with the same timeouts |
+| `ClosedPeriodIT` | Two sites have a label; one more test | Stricter: it corrects 4. The other tests keep their times, events and assertions |
+| `ClosingPeriodTest`, `LabelChangeTest` | The receiver's clock is confirmed before a merge | As strict. Such a merge has required that since 597be17, and `MergeTest` asserts the refusal |
+| `ForkIT`, `ForkMergeTest`, script `spilled-fork-cannot-be-merged`; P1 and the README on forks | Removed with the merge of a fork | Weaker, with a reason: the code is gone, and was never released. P1's sentence and the restored script `cut-off-process-acknowledges-after-takeover` equal those of d8cf40e |
+| The README's row on restored coordinators | Names the only replica or a majority again | Stricter: it corrects 5 |
+| `EditedCopyTest`, `VanishedFileTest`, `PeriodCloserTest`, `SiteBackupTest`, `DroppedConnectionTest`, `LinkEndTest`, `HttpServerTest` | More cases | Stricter |
+| `CommitStallMonitorTest`, `FenceTest`, `FormatTest` | One more argument | As strict. The released report's bytes did not change |
+
+`.ci/run` did not change. With `--faults NAT_RESTART`, seeds 120, 138, 689 and 910 of the first 1,000 fail at 0748324, in checks that these changes did not touch.
+Two merges are refused because a site has not connected, one answer lists a site as `log-...`, and one lists a site that never had the ranking's labels.
+The causes were not traced.
