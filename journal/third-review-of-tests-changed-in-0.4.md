@@ -56,4 +56,6 @@ Again a model that wrote none of the changes read them. A row that names no run 
 
 `.ci/run` did not change. With `--faults NAT_RESTART`, seeds 120, 138, 689 and 910 of the first 1,000 fail at 0748324, in checks that these changes did not touch.
 Two merges are refused because a site has not connected, one answer lists a site as `log-...`, and one lists a site that never had the ranking's labels.
-The causes were not traced.
+In the three traces that were read, the phase after a rebuild begins 6 s after it. In seed 689 the site had not connected again, so the
+new leader could not know its labels, and listed it as stale with no events. The simulator seems to assume that every site has
+connected by then. It has not been changed. Findings 7 and 8 are corrected.

@@ -79,6 +79,16 @@ final class Liveness {
                                 || !getProgressingAnswer(ranking).equals(before.get(ranking))));
     }
 
+    /** Waits until each current view has the events that {@code sites} acknowledged before this call. */
+    void waitUntilInCurrentView(List<SimulatedSite> sites, long timeoutUs) {
+        long startUs = context.scheduler.getNowUs();
+        waitUntil(
+                "a current view with the events of the reachable sites",
+                timeoutUs,
+                () -> holdsForAll(ranking -> findOmission(ranking, ranking.getLatestCurrent(), sites, startUs)
+                        .isEmpty()));
+    }
+
     /** Waits until each ranking has the events of every merged site through another site. */
     void waitUntilMerged() {
         waitUntil(

@@ -477,21 +477,29 @@ public final class Simulation {
         boolean hasBrokenLink = !findBrokenLinks().isEmpty();
         long deadlineUs =
                 context.scheduler.getNowUs() + FAILOVER_TIMEOUT_US + (hasBrokenLink ? BROKEN_LINK_TIMEOUT_US : 0);
+        List<SimulatedSite> heartbeatSites = List.of();
         if (context.random.nextBoolean()) {
             leader.getProcess().pause();
             // A paused leader's kernel keeps acknowledging reports, so only a probe can reveal the broken link.
             deadlineUs += hasBrokenLink ? IDLE_PROBE_TIMEOUT_US : 0;
         } else {
             boolean isPowerLoss = context.random.nextBoolean();
-            if (isPowerLoss && context.getRunningSites().stream().anyMatch(site -> dependsOnHeartbeat(site, leader))) {
-                deadlineUs = context.scheduler.getNowUs() + DATAGRAM_FAILOVER_TIMEOUT_US;
-            }
+            heartbeatSites = context.getRunningSites().stream()
+                    .filter(site -> isPowerLoss && dependsOnHeartbeat(site, leader))
+                    .toList();
             leader.kill(isPowerLoss);
         }
+        long failureUs = context.scheduler.getNowUs();
         liveness.waitUntil(
                 "an election",
                 FAILOVER_TIMEOUT_US,
                 () -> context.cluster.getLog().getTerm() > term);
+        if (!heartbeatSites.isEmpty()) {
+            List<SimulatedSite> otherSites = new ArrayList<>(context.getRunningSites());
+            otherSites.removeAll(heartbeatSites);
+            liveness.waitUntilInCurrentView(otherSites, deadlineUs - context.scheduler.getNowUs());
+            deadlineUs = failureUs + DATAGRAM_FAILOVER_TIMEOUT_US;
+        }
         liveness.waitUntilLive("after a failover", deadlineUs - context.scheduler.getNowUs());
     }
 }
