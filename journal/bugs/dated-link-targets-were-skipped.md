@@ -20,3 +20,7 @@
 Another model then found three more. A port after the date passed for a time of day, so the digits must now form a valid time. An earlier file that was edited during a stop was new, so its date
 decides. A link and its own target could be followed together, as in every release, and are refused. An edit of the previous target just after a move still counts twice, as
 [after any rotation](edited-copies-count-twice.md); those files were not read before.
+
+A third model broke two of those fixes. Requiring a month refused names by week, so only four digits after a whole date are now checked: if they are no time of day, they must be equal.
+The date alone excluded new files after the end of daylight saving time, so an earlier date now counts as an edit only where a known file has vanished. Two ports that are both valid
+times still pass for one log. Equal targets are compared only at the start, and by name: a later link or a hard link counts twice (`late-link-and-target-count-twice`), and no fix was tried.

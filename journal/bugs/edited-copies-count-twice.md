@@ -16,3 +16,6 @@ can change any field. Equal line counts were rejected as evidence, because a coi
 **Cost.** A file of another log that is put under a rotated name, while a rotated file is deleted and the log is not rotated, needs a run without `--follow`.
 
 **Tests.** `EditedCopyTest`. `checks/known-bugs/clients/edited-rotation-counts-twice` is expected to fail.
+
+A model testing that fix found that a backup named `access.log.orig` no longer showed the edit of `access.log.1`. The usual extensions of backups now show it too. Under any other name the original
+looks like a rotation that was renamed by hand, whose successor must be shipped, so the edit counts twice (`edited-rotation-beside-original`).

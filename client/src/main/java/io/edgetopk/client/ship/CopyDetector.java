@@ -80,7 +80,7 @@ final class CopyDetector {
             FileStatus match = matcher.getMatch(index);
             if (cursor.kind() == Kind.ROTATED
                     && (match == null
-                            || (match.path().toString().startsWith(file.path().toString())
+                            || (RotationNames.isBackupOf(file.path(), match.path())
                                     && listing.others().contains(match)))
                     && matcher.preservesOrder(index, file)) {
                 hasVanishedFile = true;

@@ -177,11 +177,18 @@ final class CursorMatcher {
         // Without cursors, the first run could not list it, because the link did not exist yet.
         if (isUnordered
                 && RotationNames.isDatedSibling(listing.target(), file.path())
-                && (cursors.isEmpty() || precedesKnownGenerations(file))) {
+                && (cursors.isEmpty() || (precedesKnownGenerations(file) && replacesVanishedFile(file)))) {
             return true;
         }
         // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.
         return (isUnordered || precedesKnownGenerations(file)) && (predatesCursors(file) || !canHaveNewGenerations());
+    }
+
+    /** An earlier date alone does not show an edit, because a clock can go back, as at the end of daylight saving time. */
+    private boolean replacesVanishedFile(FileStatus file) {
+        return IntStream.range(0, cursors.size())
+                .filter(index -> index != liveIndex && cursors.get(index).kind() != Kind.MISSING)
+                .anyMatch(index -> matches[index] == null && preservesOrder(index, file));
     }
 
     /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */

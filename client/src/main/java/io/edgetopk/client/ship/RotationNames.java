@@ -17,10 +17,12 @@ final class RotationNames {
 
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
-    /** A month, and optionally its day, hour, minute and second; or a Unix time. */
-    private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}[._-]?(0[1-9]|1[0-2])"
-            + "([._-]?[0-3][0-9]([._-]?([01][0-9]|2[0-3])([._-]?[0-5][0-9]){0,2})?)?|[0-9]{10})\\z");
+    private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}([._-]?[0-9]{2}){1,5}|[0-9]{10})\\z");
+    /** Four digits after a whole date: a time of day or a port. */
+    private static final Pattern DATE_SUFFIX = Pattern.compile("[0-9]{4}(?:[._-]?[0-9]{2}){2}[._-]([0-9]{4})\\z");
 
+    private static final Pattern TIME_OF_DAY = Pattern.compile("([01][0-9]|2[0-3])[0-5][0-9]");
+    private static final Pattern BACKUP_EXTENSION = Pattern.compile("([._-](orig|bak|backup|old|save|tmp)|~)\\z");
     private static final int MAX_TARGET_INDEX_LENGTH = 3;
 
     /**
@@ -71,7 +73,20 @@ final class RotationNames {
         return date.find()
                 && !otherName.equals(targetName)
                 && otherName.startsWith(targetName.substring(0, date.start()))
-                && otherName.replaceAll("[0-9]", "0").equals(targetName.replaceAll("[0-9]", "0"));
+                && otherName.replaceAll("[0-9]", "0").equals(targetName.replaceAll("[0-9]", "0"))
+                && findPort(otherName).equals(findPort(targetName));
+    }
+
+    /** Returns the digits after the date in {@code name} if they are no time of day, and otherwise an empty string. */
+    private static String findPort(String name) {
+        Matcher suffix = DATE_SUFFIX.matcher(name);
+        return suffix.find() && !TIME_OF_DAY.matcher(suffix.group(1)).matches() ? suffix.group(1) : "";
+    }
+
+    /** Returns whether {@code other} is named like the backup that an edit of {@code path} leaves. */
+    static boolean isBackupOf(Path path, Path other) {
+        return other.toString().startsWith(path.toString())
+                || BACKUP_EXTENSION.matcher(other.toString()).find();
     }
 
     /** {@code path} must be a {@link #isDatedSibling dated sibling}. */

@@ -38,14 +38,15 @@ class EditedCopyTest extends ShipTestBase {
         assertFollowed(A + B + C);
     }
 
-    @Test
-    void doesNotCountARotatedFileAgainAfterAnEditThatKeptABackup() throws IOException {
+    @ParameterizedTest
+    @CsvSource({".1.bak", ".orig"})
+    void doesNotCountARotatedFileAgainAfterAnEditThatKeptABackup(String backupSuffix) throws IOException {
         log.append(A);
         assertFollowed(A);
         log.rotateByRename();
         log.append(B);
         assertFollowed(A + B);
-        Files.move(log.getPath(".1"), log.getPath(".1.bak"));
+        Files.move(log.getPath(".1"), log.getPath(backupSuffix));
         log.appendTo(".1", A.toUpperCase(Locale.ROOT));
         assertFollowed(A + B);
     }

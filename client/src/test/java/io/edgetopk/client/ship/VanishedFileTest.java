@@ -199,6 +199,32 @@ class VanishedFileTest extends ShipTestBase {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2026-40, 2026-41, true",
+        "20270108.8080, 20270109.8080, true",
+        "20270108.1935, 20270109.8080, false",
+    })
+    void recognizesWeeksAndPorts(String suffix, String otherSuffix, boolean expected) {
+        assertThat(RotationNames.isDatedSibling(Path.of("/log." + suffix), Path.of("/log." + otherSuffix)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void earlierDateAfterAClockChangeIsNew() throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("access_log"));
+        target.appendTo(".2026-10-25-0255", A);
+        Path link = Files.createSymbolicLink(log.getPath(""), target.getPath(".2026-10-25-0255"));
+        assertFollowed(A);
+        follower.close();
+        target.appendTo(".2026-10-25-0205", B);
+        target.appendTo(".2026-10-25-0220", C);
+        Files.delete(link);
+        Files.createSymbolicLink(link, target.getPath(".2026-10-25-0220"));
+        assertFollowed(A + B + C);
+    }
+
     @Test
     void earlierDatedFileThatIsEditedDuringAStopIsNotNew() throws IOException {
         var target =
