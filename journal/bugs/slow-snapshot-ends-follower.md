@@ -26,3 +26,8 @@ A longer timeout for chunks was rejected, as a paused follower would hold a tran
 
 A follower that had missed 5 MB at 500 kbit/s caught up after 191 s in one run, with 10.5 MB received. In another it received 13 MB and exited after 257 s, without an election or a renewal of the leader's connection. A third
 exited after 170 s, and left no logs. The likely cause, from the source: an append that takes over 30 s is sent again, and `ProgressWatchdog` counts no copy that is no longer than an earlier one at the same applied index. No fix was tried. `KnownSlowAppendTest` shows that step alone.
+
+## Still open: a follower of 0.3
+
+A model testing the renewal of a dropped connection showed that a follower of 0.3, which reports no byte count, gets none and exits after 62 s. Without the count the leader cannot tell a dead connection from
+a slow append, so no fix was tried. `history/dead-append-connection-ends-old-follower` is expected to fail.
