@@ -33,7 +33,7 @@ of a9a3bf7, d8cf40e, 275930b and 83c1905. A row that names no run was only read.
 The merge of a fork, and with it `ForkIT`, was [undone](bugs/forked-events-are-never-counted.md) after this review, and its known-bug case restored. The two waits of `Liveness` are repaired as proposed, and `ClosedPeriodIT`
 and `SiteCommandTest` cover the two deleted cases that had no test.
 
-## From 3b736cd to 0748324
+## From 3b736cd to 8fd1ee4
 
 Again a model that wrote none of the changes read them. A row that names no run was only read.
 
@@ -54,7 +54,7 @@ Again a model that wrote none of the changes read them. A row that names no run 
 | `EditedCopyTest`, `VanishedFileTest`, `PeriodCloserTest`, `SiteBackupTest`, `DroppedConnectionTest`, `LinkEndTest`, `HttpServerTest` | More cases | Stricter |
 | `CommitStallMonitorTest`, `FenceTest`, `FormatTest` | One more argument | As strict. The released report's bytes did not change |
 
-`.ci/run` did not change. With `--faults NAT_RESTART`, seeds 120, 138, 689 and 910 of the first 1,000 fail at 0748324, in checks that these changes did not touch.
+`.ci/run` did not change. With `--faults NAT_RESTART`, seeds 120, 138, 689 and 910 of the first 1,000 fail at 8fd1ee4, in checks that these changes did not touch.
 Two merges are refused because a site has not connected, one answer lists a site as `log-...`, and one lists a site that never had the ranking's labels.
 In the three traces that were read, the phase after a rebuild begins 6 s after it. In seed 689 the site had not connected again, so the
 new leader could not know its labels, and listed it as stale with no events. The simulator seems to assume that every site has

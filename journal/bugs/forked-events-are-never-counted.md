@@ -10,7 +10,7 @@ directories, which would count the common prefix and each retried batch twice. [
 
 ## The attempt, which is undone
 
-Commit 807e91d5 has it whole, with `ForkMergeTest` and `ForkIT`: about 1,500 lines of product code.
+Commit aefd750f has it whole, with `ForkMergeTest` and `ForkIT`: about 1,500 lines of product code.
 
 `merge` recognized a copy of the receiver's own log, and replayed its batches after the fork at new positions. The two lists of incarnations give the
 fork point, so the coordinator took no part. The receiver recorded each batch's original incarnation and positions with its events, which made repeats,
