@@ -11,6 +11,7 @@ follower's `Probe` only made the site send probes.
 **Fix.** After another replica's `Probe` or notice of a later term, the site gives up a relayed link on which the leader sends nothing for
 10 s. In the same scenario its events are counted after 14.1 s.
 
-**Cost.** An idle leader sends nothing, so a relayed site that was late once can replace a working relay. Direct links are unaffected.
+**Cost.** An idle leader sends nothing, so a relayed site that was late once replaced a working relay, until [it asked for a reply](working-relay-given-up.md).
+Direct links are unaffected.
 
 **Test.** `LeaderSearchTest`.

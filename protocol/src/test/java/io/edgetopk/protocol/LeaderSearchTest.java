@@ -2,6 +2,7 @@ package io.edgetopk.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -21,8 +22,8 @@ final class LeaderSearchTest {
     private static final long SECOND_FOLLOWER = 102;
     private static final long START_MS = 2000;
 
-    private final SiteProtocol site =
-            new TestCluster(1, new CoordinatorSettings(2, false, 100_000)).sites.get(0).protocol;
+    private final TestCluster cluster = new TestCluster(1, new CoordinatorSettings(2, false, 100_000));
+    private final SiteProtocol site = cluster.sites.get(0).protocol;
     private final long leaderLinkId = site.getLeaderLinkId().orElseThrow();
 
     @BeforeEach
@@ -105,7 +106,6 @@ final class LeaderSearchTest {
 
     @Test
     void followerNamesEachLeaderOnce() {
-        var cluster = new TestCluster(1, new CoordinatorSettings(2, false, 100_000));
         List<Message> notices = new ArrayList<>();
         for (String leaderId : Arrays.asList(null, "c4", null, "c4")) {
             cluster.coordinator
@@ -141,6 +141,20 @@ final class LeaderSearchTest {
         sendProbe(leaderLinkId);
         listProbedLinksUntil(START_MS + 40_000);
         assertThat(site.getLeaderLinkId()).hasValue(leaderLinkId);
+    }
+
+    @Test
+    void relayToAnIdleLeaderIsKeptAfterFollowersProbes() {
+        markLeaderLinkAsRelayed();
+        cluster.runFor(30_000); // The tick has its final length, so the leader sends no more schedules.
+
+        for (long followerLinkId : List.of(FIRST_FOLLOWER, SECOND_FOLLOWER)) {
+            cluster.deliverToSite(cluster.sites.get(0), followerLinkId, new Probe());
+            cluster.runFor(15_000);
+            assertThat(site.getLeaderLinkId()).hasValue(leaderLinkId);
+        }
+
+        assertThat(cluster.getAnswer().sites()).noneMatch(Answer.Site::stale);
     }
 
     private void markLeaderLinkAsRelayed() {

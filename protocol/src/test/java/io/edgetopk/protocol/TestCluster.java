@@ -183,6 +183,12 @@ final class TestCluster {
         }
     }
 
+    /** Gives {@code site} a message on a link that need not lead to the coordinator, and handles its output. */
+    void deliverToSite(TestSite site, long linkId, Message message) {
+        handleSiteOutput(
+                site, site.protocol.handleMessage(linkId, MessageCodec.encode(message), site.readClockMs(nowMs)));
+    }
+
     /** Commits at once, and returns the error of an operator's command. */
     Optional<String> commit(byte[] command) {
         Stamp stamp = new Stamp(term, nowMs, START_EPOCH_MS + nowMs + leaderEpochOffsetMs);

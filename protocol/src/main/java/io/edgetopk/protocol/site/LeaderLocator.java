@@ -193,17 +193,21 @@ final class LeaderLocator {
     /**
      * The kernel of a paused relay acknowledges every report, and the leader's close waits in that process. The only signs
      * are the probe of another follower, which has applied the site's unreachability, and a later term.
+     *
+     * @return true if {@code message} has started the relay's timeout, which only a frame from the leader ends
      */
-    void recordMessage(long linkId, Message message, long nowMs) {
+    boolean recordMessage(long linkId, Message message, long nowMs) {
         if (!hasSession() || !isRelayed(leaderLinkId)) {
-            return;
+            return false;
         }
+        long previousDeadlineMs = relayDeadlineMs;
         if (linkId == leaderLinkId) {
             relayDeadlineMs = Long.MAX_VALUE;
         } else if (message instanceof Probe
                 || (message instanceof FollowerNotice notice && notice.term() > leaderTerm)) {
             relayDeadlineMs = Math.min(relayDeadlineMs, nowMs + SUSPECTED_RELAY_TIMEOUT_MS);
         }
+        return relayDeadlineMs < previousDeadlineMs;
     }
 
     long getNextDeadlineMs() {

@@ -249,7 +249,10 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     private void dispatch(long linkId, Message message, long nowMs, Output output) {
-        locator.recordMessage(linkId, message, nowMs);
+        if (locator.recordMessage(linkId, message, nowMs)) {
+            // An idle leader sends nothing, so only the reply to a request shows that the relay works.
+            gate.requestConfirmation(() -> {});
+        }
         if (message instanceof Message.Fragment) {
             return;
         }
