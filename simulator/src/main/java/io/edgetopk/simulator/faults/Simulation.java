@@ -7,6 +7,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.simulator.check.ClockHistory;
@@ -247,12 +248,28 @@ public final class Simulation {
         context.cluster.getCoordinators().forEach(context::startCoordinator);
         context.cluster.initialize(
                 context.sites.stream().map(site -> site.getNode().getId()).toList());
+        long deadlineUs = context.scheduler.getNowUs() + Liveness.RECOVERY_TIMEOUT_US;
         liveness.waitUntil(
                 "the rankings " + names + " after the rebuild",
                 Liveness.RECOVERY_TIMEOUT_US,
                 () -> context.checker.getRankings().keySet().equals(names));
         liveness.waitUntilLive("after the rebuild", Liveness.RECOVERY_TIMEOUT_US);
-        context.scheduler.runFor(SETTLING_US);
+        long settledUs = context.scheduler.getNowUs() + SETTLING_US;
+        // At a low limit on entries a ranking need not have an answer, so waitUntilLive can return before any site
+        // connects.
+        if (!context.scheduler.runUntil(
+                () -> listUnconnectedSiteIds().isEmpty(), deadlineUs - context.scheduler.getNowUs())) {
+            throw new PromiseViolation("liveness: sites=" + listUnconnectedSiteIds() + " have not connected within "
+                    + Liveness.RECOVERY_TIMEOUT_US / SECOND_US + " s of the rebuild");
+        }
+        context.scheduler.runFor(Math.max(settledUs - context.scheduler.getNowUs(), IdleMessageCheck.SESSION_START_US));
+    }
+
+    private List<String> listUnconnectedSiteIds() {
+        return context.getLeader().getProtocol().getSites().stream()
+                .filter(site -> !site.hasLog())
+                .map(RegisteredSite::id)
+                .toList();
     }
 
     /** A window that a wrong clock has damaged may be flagged until the damage has left it, and no longer. */

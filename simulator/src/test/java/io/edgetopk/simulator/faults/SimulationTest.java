@@ -43,6 +43,14 @@ final class SimulationTest {
         checkSeeds(10356, 1);
     }
 
+    /** At a low limit on entries, a site whose NAT has dropped its links connects 7 s or more after a rebuild. */
+    @ParameterizedTest
+    @Tag("system")
+    @ValueSource(ints = {120, 138, 689, 910})
+    void operatorWaitsForEverySiteAfterARebuild(int seed) {
+        checkSeeds(seed, 1, "--faults=NAT_RESTART");
+    }
+
     /** With the first seeds, these have over 1,000 runs besides the combined ones. */
     @Test
     @Tag("system")
@@ -58,11 +66,13 @@ final class SimulationTest {
         }
     }
 
-    private static String checkSeeds(int firstSeed, int seedCount) {
+    private static String checkSeeds(int firstSeed, int seedCount, String... options) {
+        List<String> arguments = new ArrayList<>(List.of(options));
+        arguments.addAll(List.of("--seed=" + firstSeed, "--count=" + seedCount));
         var output = new StringWriter();
         int exitCode = new CommandLine(new Simulator())
                 .setOut(new PrintWriter(output))
-                .execute("--seed=" + firstSeed, "--count=" + seedCount);
+                .execute(arguments.toArray(String[]::new));
         assertThat(exitCode).as(output.toString()).isZero();
         assertThat(output.toString()).startsWith(seedCount + " seeds passed");
         return output.toString();
