@@ -9,5 +9,6 @@
   On the commit that showed the bug, the seed's trace is unchanged up to the repetition, and the run then passes.
 - **Rejected:** counting the reactivated keys of every list passed the seed too, but would refuse a new list that adds needed keys.
 - **Cost:** none known. A blocked ranking tries that list again after the next event.
-- **Test:** `ReactivationHistoryTest`, of the rule alone. A later change of the simulator's waits has moved the seed, and a search
-  of scripted histories for 100 s found no other.
+- **Test:** `ReactivationHistoryTest`, of the rule alone, and `IdleRoundsTest`, on two scripted clusters that lose a site. Without the class, an idle
+  site receives 176 messages in 6 s in both; without the rule for complete lists, in the first. A search found 4 such histories among tens of
+  thousands, so a change of the planner can move them.

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
-import io.edgetopk.simulator.network.WireCounters;
 import java.io.IOException;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -36,9 +35,6 @@ final class KnownIdleMessagesTest {
                         .limit(1 + 2L * siteIndex)
                         .toList());
         cluster.runFor(5 * SECOND_US);
-        WireCounters received = cluster.getSite(0).getHost().getReceived();
-        long initialCount = received.getMessageCount();
-        cluster.runFor(6 * SECOND_US);
-        return received.getMessageCount() - initialCount;
+        return cluster.countReceivedMessages(0, 6 * SECOND_US);
     }
 }

@@ -19,6 +19,7 @@ import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.simulator.network.LinkProfile;
+import io.edgetopk.simulator.network.WireCounters;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreSettings;
@@ -118,6 +119,14 @@ final class ScriptedCluster {
 
     void runFor(long durationUs) {
         scheduler.runFor(durationUs);
+    }
+
+    /** Runs without events for {@code durationUs}, and returns how many messages a site has received in that time. */
+    long countReceivedMessages(int siteIndex, long durationUs) {
+        WireCounters received = getSite(siteIndex).getHost().getReceived();
+        long initialCount = received.getMessageCount();
+        runFor(durationUs);
+        return received.getMessageCount() - initialCount;
     }
 
     RankingStatus getRanking(String name) {
