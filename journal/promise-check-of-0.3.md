@@ -100,6 +100,7 @@ and the bursts with a failover for F3. No rule compares the traffic with forward
 9. Open, cause not established. In the final run of `slow-links` (64 kbit/s), `default` became live after a burst and a site's kill, and 4.3 s
    later was `blocked` by the other site for 2.1 s. The delay was 3.08 s when the next burst began, at a load average of 15. The answers were
    exact, and said that they were late. Remaining work of the burst would be a documented limit, but the record does not show the link's traffic then.
+   The simulator has since [reproduced the symptom](bugs/ranking-blocked-again-after-burst.md).
 
 Three rules were wrong. `resend` required a duplicate's reply to repeat `rankings`, and `untimed` after the site had lost its windows;
 only the positions and the time are promised. The latter failed twice in the first run above, whose record passes the corrected rule.

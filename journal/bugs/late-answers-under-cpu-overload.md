@@ -11,6 +11,9 @@
 
 **Cause.** In the traced cases, processes missed their timeouts while the cores were overloaded. No error of logic was found.
 
+The simulator [reproduces the last symptom](ranking-blocked-again-after-burst.md) without overload. It did not reproduce the third: in 60 scripted
+power losses of two sites and one coordinator, with six rankings, each ranking was live within 0.9 s.
+
 **Not fixed.** No timeout keeps 2 s without CPU time. A longer `--election-timeout` should give fewer needless elections, and makes every failover slower.
 
 **Test.** `operator/cpu-overload-stops-live-answers`, an expected failure: a failover took 6.0 s with 12 busy processes on the followers' core, and 2.5 s without them.
