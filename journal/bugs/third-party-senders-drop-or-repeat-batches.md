@@ -1,6 +1,7 @@
 # Vector, Fluent Bit and OTLP exporters drop or repeat batches
 
-**Found by** a model listing the known bugs, from those programs' sources. Neither Debian nor conda-forge has them, so none was run.
+**Found by** a model listing the known bugs, from those programs' sources. Neither Debian nor conda-forge has them. A model testing the connectors later built Fluent Bit 5.2.2 from source: its example counted 412,410 lines exactly,
+through rotations, kills of the site and an outage of 10 minutes. Its OTLP output cannot connect with `http2 on`. Vector and the Collector were never run.
 
 | Sender | What it offers, and the examples use | What it cannot offer |
 |---|---|---|
