@@ -157,6 +157,21 @@ public record LogFormat(Map<String, String> parameters) {
         return unwrapper != null && unwrapper.isWrappedByRuntime(bytes, lines.start, lines.end);
     }
 
+    /**
+     * Returns true if {@link #canContinueText} depends on a line that is not complete in {@code bytes[start..end)}. The
+     * first line of a table can be a header or the rest of a row, unless it has the column count of {@code context}.
+     */
+    public boolean needsMoreLines(String context, byte[] bytes, int start, int end) {
+        if (!hasHeader() || getType() == FormatType.W3C) {
+            return false;
+        }
+        var header = new TableHeader(this);
+        header.setText(context);
+        var lines = new LineScanner(
+                bytes, start, ByteArrays.findLast(bytes, start, end, '\n') + 1, LineScanner.Mode.RECORDS);
+        return !lines.findNextLine() || (!header.hasColumnCount(bytes, lines) && !lines.findNextLine());
+    }
+
     public boolean hasHeader() {
         return getType().hasHeader();
     }

@@ -47,7 +47,8 @@ final class TableHeader {
 
     /**
      * Returns true if the first of a file's {@code lines} is not a header of its own. It can be the rest of a row that a
-     * truncation has divided, which shows if the next line fits the current header. This advances {@code lines}.
+     * truncation has divided, which shows if the next line fits the current header. Without a next line, it does not
+     * replace a header that has the key's column. This advances {@code lines}.
      */
     boolean isRow(byte[] bytes, LineScanner lines) {
         List<String> rowNames =
@@ -57,13 +58,18 @@ final class TableHeader {
         } else if (text.isEmpty()) {
             return true;
         } else if (rowNames.size() != names.size()) {
-            return lines.findNextLine() && splitLine(bytes, lines).size() == names.size();
+            return lines.findNextLine() ? hasColumnCount(bytes, lines) : names.containsAll(keyNames);
         }
         long knownCount = rowNames.stream()
                 .filter(name -> !name.isEmpty() && names.contains(name))
                 .distinct()
                 .count();
         return knownCount == 0 || (knownCount == 1 && rowNames.stream().anyMatch(DATA_VALUE.asPredicate()));
+    }
+
+    /** Returns true if the current one of {@code lines} has one value for each column. */
+    boolean hasColumnCount(byte[] bytes, LineScanner lines) {
+        return splitLine(bytes, lines).size() == names.size();
     }
 
     private List<String> splitLine(byte[] bytes, LineScanner lines) {

@@ -36,6 +36,7 @@ final class CursorMatcher {
     private static final long MAX_DECOMPRESSED_SIZE = 1 << 20;
 
     private final List<FileCursor> cursors;
+    private final long saveTimeNs;
     private final RotationListing listing;
     private final Map<Integer, Long> openSizes;
     private final @Nullable FileStatus[] matches;
@@ -57,8 +58,10 @@ final class CursorMatcher {
     }
 
     /** {@code openSizes} has the content size for the index of each cursor whose file is open and intact. */
-    CursorMatcher(List<FileCursor> cursors, RotationListing listing, Map<Integer, Long> openSizes) throws IOException {
+    CursorMatcher(List<FileCursor> cursors, long saveTimeNs, RotationListing listing, Map<Integer, Long> openSizes)
+            throws IOException {
         this.cursors = cursors;
+        this.saveTimeNs = saveTimeNs;
         this.listing = listing;
         this.openSizes = openSizes;
         this.matches = new FileStatus[cursors.size()];
@@ -177,7 +180,9 @@ final class CursorMatcher {
         // Without cursors, the first run could not list it, because the link did not exist yet.
         if (isUnordered
                 && RotationNames.isDatedSibling(listing.target(), file.path())
-                && (cursors.isEmpty() || (precedesKnownGenerations(file) && replacesVanishedFile(file)))) {
+                && (cursors.isEmpty()
+                        ? file.modifiedNs() <= saveTimeNs
+                        : precedesKnownGenerations(file) && replacesVanishedFile(file))) {
             return true;
         }
         // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class FileFollower implements Closeable {
     /** Late writes to older rotated files are found at the next rotation or start. */
     private static final int WATCHED_FILE_COUNT = 8;
 
+    /** About one second. A directory can have thousands of files. */
+    private static final int POLLS_PER_DIRECTORY_CHECK = 20;
+
     /** A smaller archive without content can be that of an empty log. */
     private static final long MIN_REPORTED_ARCHIVE_SIZE = 1024;
 
@@ -32,6 +36,9 @@ final class FileFollower implements Closeable {
     private final BatchSender sender;
     private final PositionFinder positionFinder;
     private final ShipSettings settings;
+
+    /** The result of {@link FollowStart#readSaveTimeNs}. */
+    private final long saveTimeNs;
 
     /** In the order of the resolver's result. */
     private List<Generation> generations = new ArrayList<>();
@@ -43,10 +50,14 @@ final class FileFollower implements Closeable {
     private boolean isFirstRun;
 
     private List<FileCursor> otherCursors = List.of();
+    private Set<Path> concurrentPaths = Set.of();
     private boolean hasResolvedFiles;
     private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
     private @Nullable FileStatus lastUnreadLiveStatus;
+    private RotationListing resolvedListing = RotationListing.EMPTY;
+    private Set<Path> checkedEntries = Set.of();
+    private long absentPollCount;
 
     /** Looks up what runs without following have shipped, among the cursors that pass {@code filter}. */
     interface PositionFinder {
@@ -97,11 +108,13 @@ final class FileFollower implements Closeable {
             Path path,
             BatchSender sender,
             List<FileCursor> initialCursors,
+            long saveTimeNs,
             PositionFinder positionFinder,
             ShipSettings settings)
             throws IOException {
         this.path = path;
         this.sender = sender;
+        this.saveTimeNs = saveTimeNs;
         this.positionFinder = positionFinder;
         this.settings = settings;
         sender.enableBatchCopies();
@@ -117,6 +130,11 @@ final class FileFollower implements Closeable {
     /** Sets how far the earlier targets of a directory link were shipped. Their files can have been moved or copied here. */
     void setOtherCursors(List<FileCursor> cursors) {
         otherCursors = cursors;
+    }
+
+    /** Sets the paths that this process follows at the same time. The set can change, and can contain this follower's. */
+    void setConcurrentPaths(Set<Path> paths) {
+        concurrentPaths = paths;
     }
 
     /** Returns whether the saved state lacks the initial or the other cursors, which the first resolution applies. */
@@ -158,6 +176,9 @@ final class FileFollower implements Closeable {
         Generation live = getLiveGeneration();
         needsResolution |= live == null ? liveStatus != null : !live.isOpenAs(liveStatus);
         checkRotatedFiles();
+        if (!needsResolution && liveStatus == null && ++absentPollCount % POLLS_PER_DIRECTORY_CHECK == 0) {
+            checkDirectory();
+        }
         hasPolledAllFiles = false;
         if (needsResolution) {
             return resolveFiles();
@@ -231,6 +252,20 @@ final class FileFollower implements Closeable {
         }
     }
 
+    /**
+     * Finds a generation that was created and rotated between two polls. Only an absent live file needs this: beside an
+     * unchanged one, the resolver would take a new file for an old generation more often than after the next rotation.
+     */
+    private void checkDirectory() {
+        try {
+            Set<Path> entries = RotationListing.listEntries(path);
+            needsResolution = !checkedEntries.containsAll(entries) && !resolvedListing.hasSameFiles(readListing());
+            checkedEntries = entries;
+        } catch (IOException e) {
+            // The directory can return. The resolution for the next live file reports a lasting error.
+        }
+    }
+
     private boolean pollFile(Generation generation, OpenFile file) throws IOException {
         ReadPosition chunkStart = file.getReader().getBufferEnd();
         boolean hasChunk = file.readChunk();
@@ -298,8 +333,9 @@ final class FileFollower implements Closeable {
 
     private void shipLines(Generation generation, OpenFile file, boolean isFinal) throws IOException {
         LineReader reader = file.getReader();
-        if (reader.needsContext()) {
-            reader.inheritContext(listPrecedingFiles(generation).findContext(settings.format()));
+        if (reader.needsContext()
+                && !reader.inheritContext(listPrecedingFiles(generation).findContext(settings.format()), isFinal)) {
+            return;
         }
         sender.shipLines(getName(generation, file), reader, isFinal, position -> {
             List<FileCursor> cursors = listCursors();
@@ -338,12 +374,17 @@ final class FileFollower implements Closeable {
             }
             // The resolver reads the live file several times, so a truncation in between invalidates its result.
             ReadPosition liveEnd = liveFile == null ? ReadPosition.START : liveFile.sampleContent(liveFile.getSize());
-            Resolution resolution = RotationResolver.resolve(listCursors(), listing, openSizes, settings.format());
+            Resolution resolution =
+                    RotationResolver.resolve(listCursors(), saveTimeNs, listing, openSizes, settings.format());
             for (Entry entry : resolution.entries()) {
                 next.add(createGeneration(entry, listing, openSizes.containsKey(entry.previousIndex()), notices));
             }
+            Path alias = liveEnd.hasContent() ? findConcurrentAlias() : null;
             if ((liveFile == null || liveFile.isIntact(liveEnd)) && listing.hasSameFiles(readListing())) {
-                if (resolution.ambiguity() != null) {
+                if (alias != null) {
+                    throw new IOException(path + " and " + alias + " are the same file, whose lines would count twice."
+                            + " Start again with only the path that existed first");
+                } else if (resolution.ambiguity() != null) {
                     throw new IOException(resolution.ambiguity());
                 }
                 generations = next;
@@ -358,10 +399,25 @@ final class FileFollower implements Closeable {
             isFirstRun = false;
             hasResolvedFiles = true;
             lastUnreadLiveStatus = null;
+            resolvedListing = listing;
             notices.forEach(settings::reportNotice);
             sender.saveCursors(listCursors());
         }
         return !needsResolution;
+    }
+
+    /** Returns another followed path that leads to the live file, or null. */
+    private @Nullable Path findConcurrentAlias() {
+        for (Path other : concurrentPaths) {
+            try {
+                if (!other.equals(path) && Files.isSameFile(path, other)) {
+                    return other;
+                }
+            } catch (IOException e) {
+                // The follower of that path cannot read it either, and runs this check when it can.
+            }
+        }
+        return null;
     }
 
     private RotationListing readListing() throws IOException {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,20 @@ final class FollowStart {
                 : start.confirmed().cursors();
     }
 
+    /**
+     * Returns when the cursors were saved from which a follower continues for the log of {@code states}, or {@link
+     * Long#MAX_VALUE}. A state without cursors has no other record of its time.
+     */
+    long readSaveTimeNs(StateDirectory states) throws IOException {
+        for (StateFile file : Arrays.asList(states.getFollowState(path), findPreviousState(), startFile)) {
+            FileStatus status = file == null ? null : FileStatus.read(file.getPath());
+            if (status != null) {
+                return status.modifiedNs();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     /** Replaces the start with a reference to the state in {@code states}, once that is saved. */
     void complete(StateDirectory states) throws IOException {
         StateFile state = states.getFollowState(path);
@@ -77,13 +92,15 @@ final class FollowStart {
 
     /** Returns the state for the log that the site had in the last run. */
     private StateFile.@Nullable State loadPreviousState() throws IOException {
-        if (!Files.exists(logIdFile)) {
-            return null;
-        }
-        StateFile.Content content = new StateDirectory(settings.stateDirectory(), Files.readString(logIdFile))
-                .getFollowState(path)
-                .load();
+        StateFile file = findPreviousState();
+        StateFile.Content content = file == null ? null : file.load();
         return content == null ? null : content.confirmed();
+    }
+
+    private @Nullable StateFile findPreviousState() throws IOException {
+        return Files.exists(logIdFile)
+                ? new StateDirectory(settings.stateDirectory(), Files.readString(logIdFile)).getFollowState(path)
+                : null;
     }
 
     private List<FileCursor> listPresentCursors() throws IOException {
@@ -99,7 +116,7 @@ final class FollowStart {
     private @Nullable List<FileCursor> tryListCursors(RotationListing listing) throws IOException {
         var cursors = new ArrayList<FileCursor>();
         try {
-            for (Entry entry : RotationResolver.resolve(null, listing, Map.of(), settings.format())
+            for (Entry entry : RotationResolver.resolve(null, Long.MAX_VALUE, listing, Map.of(), settings.format())
                     .entries()) {
                 FileStatus file = entry.file();
                 boolean skipsLines = settings.startsAtEnd() && entry.cursor().kind() == Kind.LIVE;
@@ -116,10 +133,12 @@ final class FollowStart {
         try (LogFile file = LogFile.open(status)) {
             LineReader reader = file.createReader(ReadPosition.START, settings.format());
             while (reader.getPosition().offset() < status.size() && reader.readChunk()) {
-                if (reader.needsContext()) {
-                    reader.inheritContext(PrecedingFiles.listByName(status).findContext(settings.format()));
+                if (!reader.needsContext()
+                        || reader.inheritContext(
+                                PrecedingFiles.listByName(status).findContext(settings.format()),
+                                /* isFinal= */ false)) {
+                    reader.consumeBatches(false, batch -> {});
                 }
-                reader.consumeBatches(false, batch -> {});
             }
             return reader.getPosition();
         }

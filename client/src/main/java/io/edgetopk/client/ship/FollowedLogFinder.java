@@ -25,7 +25,11 @@ final class FollowedLogFinder {
             StateFile.Content content = states.getFollowState(livePath).load();
             if (content != null && content.confirmed() != null) {
                 boolean isExcluded = RotationResolver.resolve(
-                                content.confirmed().cursors(), RotationListing.read(livePath), Map.of(), format)
+                                content.confirmed().cursors(),
+                                Long.MAX_VALUE,
+                                RotationListing.read(livePath),
+                                Map.of(),
+                                format)
                         .entries()
                         .stream()
                         .anyMatch(entry -> entry.cursor().kind() == Kind.EXCLUDED

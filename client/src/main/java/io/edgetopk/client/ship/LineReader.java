@@ -172,10 +172,22 @@ final class LineReader {
         return !position.hasContent() && format.canContinueText(null, buffer, start, end);
     }
 
-    /** Applies the {@link ReadPosition#header} at the end of the previous generation, if the first line fits it. */
-    void inheritContext(@Nullable String saved) {
+    /**
+     * Applies the {@link ReadPosition#header} at the end of the previous generation, if the first line fits it.
+     *
+     * @param isFinal whether the input cannot grow
+     * @return false if that depends on a line that is not written yet. No batch may be consumed then.
+     */
+    boolean inheritContext(@Nullable String saved, boolean isFinal) {
         String context = decodeContext(saved);
+        if (!isFinal
+                && context != null
+                && end - start < MAX_BATCH_SIZE
+                && format.needsMoreLines(context, buffer, start, end)) {
+            return false;
+        }
         position = position.addLines(0, format.canContinueText(context, buffer, start, end) ? context : null);
+        return true;
     }
 
     /** Shrinks the buffer to the lines that are not consumed. */

@@ -77,7 +77,8 @@ final class OneShotShipper {
                 }
                 if (reader.needsContext()) {
                     reader.inheritContext(
-                            PrecedingFiles.listByName(file.getStatus()).findContext(settings.format()));
+                            PrecedingFiles.listByName(file.getStatus()).findContext(settings.format()),
+                            /* isFinal= */ true);
                 }
                 shipToEnd(path.toString(), reader, hasChunk, sender, file);
                 return start.lineCount();

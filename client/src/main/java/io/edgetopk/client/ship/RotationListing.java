@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.RotationNames.Age;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -125,6 +126,19 @@ record RotationListing(
         } catch (NoSuchFileException | NotLinkException | AccessDeniedException e) {
             return path.toAbsolutePath();
         }
+    }
+
+    /** Returns the entries of the directories that {@link #read} lists, without reading their metadata. */
+    static Set<Path> listEntries(Path path) throws IOException {
+        var entries = new HashSet<Path>();
+        for (Path file : new HashSet<>(List.of(path.toAbsolutePath(), findLinkTarget(path)))) {
+            try (Stream<Path> siblings = Files.list(file.resolveSibling("."))) {
+                siblings.forEach(entries::add);
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        }
+        return entries;
     }
 
     private static List<FileStatus> listSiblings(Path path, Predicate<Path> filter) throws IOException {

@@ -54,14 +54,19 @@ final class RotationResolver {
      * Assigns the files of {@code listing} to generations.
      *
      * @param saved null on the first run, which excludes the files that have been rotated already
+     * @param saveTimeNs if {@code saved} is empty, the time since which the dated files behind a link are new
      * @param openSizes the content size for the index of each cursor whose file is open and intact
      * @throws java.nio.file.NoSuchFileException if a file was renamed or deleted meanwhile
      */
     static Resolution resolve(
-            @Nullable List<FileCursor> saved, RotationListing listing, Map<Integer, Long> openSizes, LogFormat format)
+            @Nullable List<FileCursor> saved,
+            long saveTimeNs,
+            RotationListing listing,
+            Map<Integer, Long> openSizes,
+            LogFormat format)
             throws IOException {
         List<FileCursor> cursors = saved == null ? List.of() : saved;
-        var matcher = new CursorMatcher(cursors, listing, openSizes);
+        var matcher = new CursorMatcher(cursors, saveTimeNs, listing, openSizes);
         matcher.matchFiles();
         var copyDetector = new CopyDetector(cursors, listing, matcher, format);
         if (saved != null) {

@@ -49,6 +49,9 @@ public final class Shipper {
     /** The real paths whose locks belong to a thread of {@link #followFiles}. Links can move to each other's targets. */
     private final Set<Path> claimedPaths = ConcurrentHashMap.newKeySet();
 
+    /** The one claimed path that each thread follows. Its others are targets of the same link, and can be the same file. */
+    private final Set<Path> activePaths = ConcurrentHashMap.newKeySet();
+
     private volatile Supplier<Optional<Progress>> progress = Optional::empty;
 
     /** The share of {@code path} that has been read, from 0 to 1. */
@@ -189,6 +192,7 @@ public final class Shipper {
     public void followFiles(List<Path> givenPaths) throws IOException {
         Map<Path, Path> givenPathsByPath = checkFollowedPaths(givenPaths);
         claimedPaths.addAll(givenPathsByPath.keySet());
+        activePaths.addAll(givenPathsByPath.keySet());
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
             CompletionService<Path> tasks = new ExecutorCompletionService<>(executor);
@@ -238,6 +242,8 @@ public final class Shipper {
         try {
             Path nextPath = followUntilMoved(targets, path, false);
             while (nextPath != null) {
+                activePaths.remove(path);
+                activePaths.add(nextPath);
                 path = nextPath;
                 nextPath = followUntilMoved(targets, path, true);
             }
@@ -262,6 +268,7 @@ public final class Shipper {
         var nextPath = new AtomicReference<@Nullable Path>();
         runFollower(states, path, otherCursors == null ? start.loadCursors() : otherCursors, (follower, sender) -> {
             transition.configureFollower(follower, sender);
+            follower.setConcurrentPaths(activePaths);
             while (follower.hasUnsavedStart() && stopSignal.getCount() > 0) {
                 follower.poll();
             }
@@ -360,6 +367,7 @@ public final class Shipper {
                     path,
                     sender,
                     initialCursors,
+                    new FollowStart(factory, path).readSaveTimeNs(states),
                     (status, filter) -> oneShotShipper.findShippedPosition(states, status, filter),
                     factory.settings())) {
                 task.run(follower, sender);
@@ -395,7 +403,8 @@ public final class Shipper {
                         || (!target.equals(path.toAbsolutePath())
                                 && RotationNames.isDatedSibling(target, otherTarget))) {
                     throw new IOException("cannot follow both " + path + " and " + other
-                            + ": the second is the first or is named like its rotation, and would count twice");
+                            + ": the second is the first or is named like its rotation, and would count twice."
+                            + " Start again with only the path that existed first");
                 }
             }
         }

@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
@@ -70,6 +71,49 @@ class LineContextTest extends ShipTestBase {
 
         assertThat(LogFormat.fromQuery("format=csv").canContinueText("client,path,status", bytes, 0, bytes.length))
                 .isFalse();
+    }
+
+    /** Only the second line shows whether the first is a header or the rest of a row. */
+    @ParameterizedTest
+    @CsvSource({"'', false", "'', true", "'11:00,/', false", "'11:00,/', true"})
+    void loneRestOfARowWaitsForTheNextLine(String rowStart, boolean startsAtEnd) throws IOException {
+        configure("format=csv&key_field=url", startsAtEnd);
+        log.append("time,url,served_from\n09:00,/a,ca");
+        if (!startsAtEnd) {
+            assertFollowed("");
+        }
+        log.rotateByCopy();
+        log.append("che\n" + rowStart);
+        assertFollowed("");
+        follower.close();
+        assertFollowed("");
+        log.append("11:00,/b,cache\n".substring(rowStart.length()));
+        assertFollowed("/b\n");
+    }
+
+    @Test
+    void restOfARowThatIsAWholeGenerationKeepsTheInheritedHeader() throws IOException {
+        configure("format=csv&key_field=url", false);
+        log.append("time,url,served_from\n09:00,/a,cache\n");
+        assertFollowed("/a\n");
+        log.rotateByCopy();
+        log.append("che\n");
+        log.rotateByCopy();
+        log.compress(".1");
+        log.append("11:00,/b,cache\n");
+        assertFollowed("/a\n/b\n");
+    }
+
+    @Test
+    void loneHeaderWithoutTheKeysColumnStopsTheFollowerAtItsFirstRow() throws IOException {
+        configure("format=csv&key_field=url", false);
+        log.append("time,url,served_from\n09:00,/a,cache\n");
+        assertFollowed("/a\n");
+        log.rotateByRename();
+        log.append("time,path\n");
+        assertFollowed("/a\n");
+        log.append("11:00,/b\n");
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("no column 'url'");
     }
 
     /** While the live file has only its header, it is a prefix of every archive. */

@@ -28,6 +28,7 @@ final class TestFollower implements Closeable {
                     path,
                     sender,
                     start.loadCursors(),
+                    start.readSaveTimeNs(states),
                     (status, filter) ->
                             new OneShotShipper(factory, () -> false).findShippedPosition(states, status, filter),
                     factory.settings());

@@ -1,0 +1,117 @@
+package io.edgetopk.client.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links and rotated files that appear after the follower's start. */
+class LateFileTest extends ShipTestBase {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, true"})
+    void stopsBeforeASecondNameOfAFollowedFileCounts(boolean isSymbolic, boolean isLate) throws Exception {
+        Path target = log.getPath("");
+        Path link = directory.toRealPath().resolve("link.log");
+        log.append(A);
+        if (!isLate) {
+            Files.createLink(link, target);
+        }
+        var run = new FutureTask<Void>(() -> {
+            shipper.followFiles(List.of(target, link));
+            return null;
+        });
+        new Thread(run).start();
+        if (isLate) {
+            waitForCount(run, A);
+            if (isSymbolic) {
+                Files.createSymbolicLink(link, target);
+            } else {
+                Files.createLink(link, target);
+            }
+        }
+        waitForCount(run, A + A);
+        shipper.requestStop();
+
+        assertThatThrownBy(run::get).rootCause().hasMessageContainingAll(target.toString(), link.toString(), "twice");
+        assertCounted(isLate ? A : "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shipsTheDatedFilesThatWereWrittenSinceTheFirstStart(boolean isSiteAvailable) throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("access_log"));
+        target.setClock(0);
+        target.appendTo(".20270106", "old\n");
+        site.setAvailable(isSiteAvailable);
+        if (isSiteAvailable) {
+            assertFollowed("");
+        } else {
+            assertThatThrownBy(follower::poll).isInstanceOf(IOException.class);
+        }
+        follower.close();
+        site.setAvailable(true);
+        target.setClock(
+                TimeUnit.SECONDS.toNanos(Instant.now().plus(Duration.ofDays(1)).getEpochSecond()));
+        target.appendTo(".20270107", A);
+        target.appendTo(".20270108", B);
+        target.appendTo(".20270109", C);
+        Files.createSymbolicLink(log.getPath(""), target.getPath(".20270109"));
+
+        assertFollowed(A + B + C);
+        follower.close();
+        assertFollowed(A + B + C);
+    }
+
+    @Test
+    void datedFileOfALateLinkCountsOnceIfItWasShippedWithoutFollowing() throws IOException {
+        var target = new TestLog(log.getPath("").resolveSibling("www.log"));
+        assertFollowed("");
+        follower.close();
+        target.setClock(
+                TimeUnit.SECONDS.toNanos(Instant.now().plus(Duration.ofDays(1)).getEpochSecond()));
+        target.appendTo(".20270107", A);
+        target.appendTo(".20270108", B);
+        target.appendTo(".20270109", C);
+        Files.createSymbolicLink(log.getPath(""), target.getPath(".20270109"));
+        shipper.shipFile(target.getPath(".20270107"), false);
+
+        shipFile("");
+        assertCounted(A + B + C);
+        assertFollowed(A + B + C);
+    }
+
+    /** The writer creates the live file for its first line, and the rotation leaves none. */
+    @Test
+    void shipsARotatedFileThatAppearsWhileTheLiveFileIsAbsent() throws IOException {
+        assertFollowed("");
+        String expected = "";
+        for (String suffix : List.of("-20270107", "-20270108")) {
+            log.appendTo(suffix, TestLog.createLines(suffix));
+            expected += TestLog.createLines(suffix);
+            for (int count = 0; count < 100; count++) {
+                follower.poll();
+            }
+            assertFollowed(expected);
+        }
+        assertThat(notices).isEmpty();
+    }
+
+    private void waitForCount(FutureTask<Void> run, String lines) {
+        await().atMost(Duration.ofSeconds(100))
+                .until(() ->
+                        run.isDone() || site.getKeys().size() >= lines.lines().count());
+    }
+}
