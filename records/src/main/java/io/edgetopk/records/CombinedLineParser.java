@@ -102,8 +102,9 @@ final class CombinedLineParser implements LineParser {
             if (isHost(line, start, firstEnd) && !(fields.hostIndex >= 0 && record.has(fields.hostIndex))) {
                 fields.setHost(line, start, firstEnd);
             }
+        } else {
+            record.markAmbiguousHost(); // Either address can be the client's, so both fields stay absent.
         }
-        // Of two other addresses, either can be the client's, so both fields stay absent.
     }
 
     /** A port below {@link #MIN_CLIENT_PORT}, the start of Linux's ephemeral range, is taken for a server's. */

@@ -32,6 +32,7 @@ public final class ParsedRecord {
     private long timeMs;
     private int durationMs;
     private boolean isAscii;
+    private boolean hasAmbiguousHost;
 
     ParsedRecord(List<String> fieldNames) {
         this(fieldNames, null);
@@ -103,6 +104,11 @@ public final class ParsedRecord {
         return isList ? space + 1 : starts[index];
     }
 
+    /** Returns true if the line has two addresses, and does not show which of them is the host. */
+    public boolean hasAmbiguousHost() {
+        return hasAmbiguousHost;
+    }
+
     /** Returns the event time in milliseconds since the epoch, {@link #NO_TIME} or {@link #UNREADABLE_TIME}. */
     public long getTimeMs() {
         return timeMs;
@@ -149,6 +155,7 @@ public final class ParsedRecord {
             ends[index] = ABSENT;
         }
         scratchLength = 0;
+        hasAmbiguousHost = false;
         timeMs = NO_TIME;
         durationMs = 0;
         isAscii = isAsciiLine;
@@ -187,6 +194,10 @@ public final class ParsedRecord {
     }
 
     /** Notes that a field has a decoded escape, which can be any byte. */
+    void markAmbiguousHost() {
+        hasAmbiguousHost = true;
+    }
+
     void markNonAscii() {
         isAscii = false;
     }

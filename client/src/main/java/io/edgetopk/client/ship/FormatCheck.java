@@ -35,6 +35,7 @@ final class FormatCheck implements RecordHandler {
     private long validCount;
     private long mismatchCount;
     private @Nullable Rejection lastCause;
+    private @Nullable ParsedRecord currentRecord;
 
     static boolean hasRecord(Batch batch) {
         var check = new FormatCheck();
@@ -56,7 +57,9 @@ final class FormatCheck implements RecordHandler {
     }
 
     private void parseBatch(Batch batch) {
-        new RecordReader(batch.format(), List.of()).readLines(batch.bytes(), batch.start(), batch.end(), this);
+        var reader = new RecordReader(batch.format(), List.of());
+        currentRecord = reader.getRecord();
+        reader.readLines(batch.bytes(), batch.start(), batch.end(), this);
     }
 
     @Override
@@ -66,7 +69,9 @@ final class FormatCheck implements RecordHandler {
 
     @Override
     public void handleRejection(int line, Rejection cause) {
-        if (FORMAT_CAUSES.contains(cause)) {
+        // A request for an address, such as a health check, lacks its host under the right format too.
+        boolean lacksKey = cause == Rejection.MISSING_HOST || cause == Rejection.MISSING_FIELD;
+        if (FORMAT_CAUSES.contains(cause) && !(lacksKey && currentRecord != null && currentRecord.hasAmbiguousHost())) {
             mismatchCount++;
             lastCause = cause;
         }
