@@ -22,5 +22,10 @@ decides. A link and its own target could be followed together, as in every relea
 [after any rotation](edited-copies-count-twice.md); those files were not read before.
 
 A third model broke two of those fixes. Requiring a month refused names by week, so only four digits after a whole date are now checked: if they are no time of day, they must be equal.
-The date alone excluded new files after the end of daylight saving time, so an earlier date now counts as an edit only where a known file has vanished. Two ports that are both valid
-times still pass for one log. Equal targets are compared only at the start, and by name: a later link or a hard link counts twice (`late-link-and-target-count-twice`), and no fix was tried.
+The date alone excluded new files after the end of daylight saving time, so an earlier date now counts as an edit only where a known file has vanished. [Equal targets](second-name-counts-twice.md) and
+[a late link](late-dated-link-loses-days.md) have their own entries.
+
+**Still open**, each with an expected failure in `checks/known-bugs/clients`. No further rule for names was tried, as each of the last three broke other names.
+
+- `dated-logs-with-ports`: `log.20270108.1935` and `log.20270108.2053` are two logs by port, or one by the minute. Both have the same names and order of times, and a stop would end every log by the minute.
+- `dated-link-with-extension`: `access-20270108.log` does not end with its date, so its siblings are not read. Nothing but their names relates a file to the link that named it while `ship` was down.
