@@ -78,11 +78,7 @@ final class CopyDetector {
         for (int index = 0; index < cursors.size(); index++) {
             FileCursor cursor = cursors.get(index);
             FileStatus match = matcher.getMatch(index);
-            if (cursor.kind() == Kind.ROTATED
-                    && (match == null
-                            || (RotationNames.isBackupOf(file.path(), match.path())
-                                    && listing.others().contains(match)))
-                    && matcher.preservesOrder(index, file)) {
+            if (cursor.kind() == Kind.ROTATED && matcher.canBeReplacedBy(index, file)) {
                 hasVanishedFile = true;
                 if (match == null && cursor.hasRemainingContent() && !matcher.isOpenAndRotated(index)) {
                     reportAmbiguity(

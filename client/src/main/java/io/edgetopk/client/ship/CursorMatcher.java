@@ -193,16 +193,35 @@ final class CursorMatcher {
     private boolean replacesVanishedFile(FileStatus file) {
         return IntStream.range(0, cursors.size())
                 .filter(index -> index != liveIndex && cursors.get(index).kind() != Kind.MISSING)
-                .anyMatch(index -> matches[index] == null && preservesOrder(index, file));
+                .anyMatch(index -> canBeReplacedBy(index, file));
+    }
+
+    /** Returns whether the cursor's file is gone or has a backup's name, and {@code file} fits its position among the names. */
+    boolean canBeReplacedBy(int index, FileStatus file) {
+        FileStatus match = matches[index];
+        return (match == null
+                        || (RotationNames.isBackupOf(file.path(), match.path())
+                                && listing.others().contains(match)))
+                && preservesOrder(index, file);
     }
 
     /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */
     private boolean predatesCursors(FileStatus file) {
         return !cursors.isEmpty()
                 && file.modifiedNs() < cursors.get(cursors.size() - 1).modifiedNs()
-                && cursors.stream()
+                && IntStream.range(0, cursors.size())
+                        .filter(index -> !isUnchangedEmptyFile(index))
+                        .mapToObj(cursors::get)
                         .filter(FileCursor::isUnread)
                         .allMatch(cursor -> cursor.fileSize() == 0 && file.modifiedNs() < cursor.modifiedNs());
+    }
+
+    /** No other file can hold the generation of such a cursor. */
+    private boolean isUnchangedEmptyFile(int index) {
+        FileStatus match = matches[index];
+        return match != null
+                && cursors.get(index).contentSize() == 0
+                && cursors.get(index).hasMetadataOf(match);
     }
 
     /** Returns whether the name of {@code file} is older than that of a generation before which nothing is unread. */

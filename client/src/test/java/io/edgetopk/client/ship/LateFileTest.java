@@ -63,12 +63,7 @@ class LateFileTest extends ShipTestBase {
         }
         follower.close();
         site.setAvailable(true);
-        target.setClock(
-                TimeUnit.SECONDS.toNanos(Instant.now().plus(Duration.ofDays(1)).getEpochSecond()));
-        target.appendTo(".20270107", A);
-        target.appendTo(".20270108", B);
-        target.appendTo(".20270109", C);
-        Files.createSymbolicLink(log.getPath(""), target.getPath(".20270109"));
+        writeLaterDays(target);
 
         assertFollowed(A + B + C);
         follower.close();
@@ -80,12 +75,7 @@ class LateFileTest extends ShipTestBase {
         var target = new TestLog(log.getPath("").resolveSibling("www.log"));
         assertFollowed("");
         follower.close();
-        target.setClock(
-                TimeUnit.SECONDS.toNanos(Instant.now().plus(Duration.ofDays(1)).getEpochSecond()));
-        target.appendTo(".20270107", A);
-        target.appendTo(".20270108", B);
-        target.appendTo(".20270109", C);
-        Files.createSymbolicLink(log.getPath(""), target.getPath(".20270109"));
+        writeLaterDays(target);
         shipper.shipFile(target.getPath(".20270107"), false);
 
         shipFile("");
@@ -107,6 +97,57 @@ class LateFileTest extends ShipTestBase {
             assertFollowed(expected);
         }
         assertThat(notices).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void emptyGenerationDoesNotMakeARestoredOldFileNew(boolean isCompressed) throws IOException {
+        log.append("");
+        assertFollowed("");
+        log.rotateByRename();
+        if (isCompressed) {
+            log.compress(".1");
+        }
+        log.appendTo(".hidden", "old\n");
+        log.append(A);
+        log.rotateByRename();
+        log.append(B);
+        assertFollowed(A + B);
+        Files.move(log.getPath(".hidden"), log.getPath(".9"));
+        log.rotateByRename();
+        log.append(C);
+        assertFollowed(A + B + C);
+    }
+
+    @Test
+    void datedFileThatIsEditedWithABackupDuringAStopIsNotNew() throws IOException {
+        var target = new TestLog(log.getPath("").resolveSibling("www.log"));
+        for (String suffix : List.of(".20270107", ".20270108")) {
+            target.appendTo(suffix, suffix.endsWith("7") ? A : B);
+            moveLink(target.getPath(suffix));
+            follower.pollUntilIdle();
+        }
+        follower.close();
+        Files.move(target.getPath(".20270107"), target.getPath(".20270107.bak"));
+        target.appendTo(".20270107", "edited\n");
+        target.appendTo(".20270109", C);
+        moveLink(target.getPath(".20270109"));
+        assertFollowed(A + B + C);
+    }
+
+    /** The times of the files are after that of any state file. */
+    private void writeLaterDays(TestLog target) throws IOException {
+        target.setClock(
+                TimeUnit.SECONDS.toNanos(Instant.now().plus(Duration.ofDays(1)).getEpochSecond()));
+        target.appendTo(".20270107", A);
+        target.appendTo(".20270108", B);
+        target.appendTo(".20270109", C);
+        moveLink(target.getPath(".20270109"));
+    }
+
+    private void moveLink(Path target) throws IOException {
+        Files.deleteIfExists(log.getPath(""));
+        Files.createSymbolicLink(log.getPath(""), target);
     }
 
     private void waitForCount(FutureTask<Void> run, String lines) {
