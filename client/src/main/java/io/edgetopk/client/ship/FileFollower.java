@@ -267,12 +267,22 @@ final class FileFollower implements Closeable {
     }
 
     private boolean pollFile(Generation generation, OpenFile file) throws IOException {
+        return pollFile(generation, file, null);
+    }
+
+    /** {@code status} was read before this call. If the file is intact, it is saved with the batch. */
+    private boolean pollFile(Generation generation, OpenFile file, @Nullable FileStatus status) throws IOException {
         ReadPosition chunkStart = file.getReader().getBufferEnd();
         boolean hasChunk = file.readChunk();
         if (!file.getContent().isIntact(chunkStart)) {
             file.discardBuffer();
             needsResolution = true;
-        } else if (hasChunk) {
+            return hasChunk;
+        }
+        if (status != null && !needsResolution) {
+            generation.updateFile(status);
+        }
+        if (hasChunk) {
             shipLines(generation, file, false);
         }
         return hasChunk;
@@ -280,11 +290,7 @@ final class FileFollower implements Closeable {
 
     private boolean pollLiveFile(Generation live, OpenFile file, FileStatus status) throws IOException {
         if (file.getPosition().hasContent()) {
-            boolean hasChunk = pollFile(live, file);
-            if (!needsResolution) {
-                live.updateFile(status);
-            }
-            return hasChunk;
+            return pollFile(live, file, status);
         } else if (status.equals(lastUnreadLiveStatus)) {
             return false;
         }

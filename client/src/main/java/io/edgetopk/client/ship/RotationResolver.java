@@ -128,6 +128,7 @@ final class RotationResolver {
                 .filter(entry -> entry.previousIndex() >= 0)
                 .forEach(entry -> isPresent[entry.previousIndex()] = true);
         var entries = new ArrayList<Entry>();
+        int missingCount = 0;
         for (int index = cursors.size() - 1; index >= 0; index--) {
             FileCursor cursor = cursors.get(index);
             // An unread file has no fingerprint, so any new file can be its archive.
@@ -135,9 +136,13 @@ final class RotationResolver {
             boolean isRestorable = cursor.position().hasContent()
                     && cursor.kind() != Kind.EXCLUDED
                     && matcher.getMatch(index) == null
-                    && entries.size() < MAX_MISSING_CURSOR_COUNT;
+                    && missingCount < MAX_MISSING_CURSOR_COUNT;
             if (!isPresent[index] && (isReadable || isRestorable)) {
                 entries.add(0, new Entry(cursor.withKind(Kind.MISSING), null, index));
+                missingCount++;
+            } else if (listing.live() == null && cursor.kind() == Kind.EXCLUDED && matcher.getMatch(index) == null) {
+                // The path can be a link, and the directory of its target is not listed while it is absent.
+                entries.add(0, new Entry(cursor, null, index));
             }
         }
         return entries;

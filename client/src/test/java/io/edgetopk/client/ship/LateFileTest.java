@@ -135,6 +135,31 @@ class LateFileTest extends ShipTestBase {
         assertFollowed(A + B + C);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void filesFromBeforeTheFirstStartStayLeftOutWhileTheLinkIsAbsent(boolean restarts) throws IOException {
+        var target =
+                new TestLog(Files.createDirectory(directory.resolve("data")).resolve("www.log"));
+        target.appendTo(".20270105", TestLog.createLines("compressed"));
+        target.appendTo(".20270106", "touched\n");
+        target.appendTo(".20270107", A);
+        moveLink(target.getPath(".20270107"));
+        assertFollowed(A);
+        Files.delete(log.getPath(""));
+        assertFollowed(A);
+        if (restarts) {
+            follower.close();
+            assertFollowed(A);
+        }
+        target.compress(".20270105");
+        target.touch(".20270105.gz");
+        target.touch(".20270106");
+        target.appendTo(".20270108", B);
+        target.appendTo(".20270109", C);
+        moveLink(target.getPath(".20270109"));
+        assertFollowed(A + B + C);
+    }
+
     /** The times of the files are after that of any state file. */
     private void writeLaterDays(TestLog target) throws IOException {
         target.setClock(

@@ -280,6 +280,18 @@ class VanishedFileTest extends ShipTestBase {
         assertFollowed(A + B);
     }
 
+    @Test
+    void archiveInAnotherFormatOfALogThatWasShippedInTwoBatchesIsNoError() throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        log.append(B);
+        assertFollowed(A + B);
+        follower.close();
+        rotateToXz(".1");
+        log.append(C);
+        assertFollowed(A + B + C);
+    }
+
     /** As {@code cronolog --symlink} does. */
     @ParameterizedTest
     @CsvSource({"data, access.log, false", "data, access.log, true", "logs, www.log, true"})
