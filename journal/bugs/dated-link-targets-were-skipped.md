@@ -25,7 +25,5 @@ A third model broke two of those fixes. Requiring a month refused names by week,
 The date alone excluded new files after the end of daylight saving time, so an earlier date now counts as an edit only where a known file has vanished. [Equal targets](second-name-counts-twice.md) and
 [a late link](late-dated-link-loses-days.md) have their own entries.
 
-**Still open**, each with an expected failure in `checks/known-bugs/clients`. No further rule for names was tried, as each of the last three broke other names.
-
-- `dated-logs-with-ports`: `log.20270108.1935` and `log.20270108.2053` are two logs by port, or one by the minute. Both have the same names and order of times, and a stop would end every log by the minute.
-- `dated-link-with-extension`: `access-20270108.log` does not end with its date, so its siblings are not read. Nothing but their names relates a file to the link that named it while `ship` was down.
+**Still open** (`checks/known-bugs/clients/dated-logs-with-ports`). No further rule for names was tried, as each of the last three broke other names.
+`log.20270108.1935` and `log.20270108.2053` are two logs by port, or one by the minute. Both have the same names and order of times, and a stop would end every log by the minute.

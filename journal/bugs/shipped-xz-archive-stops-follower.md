@@ -8,6 +8,8 @@
 
 **Fix.** The metadata is recorded after the check of the file's fingerprint, as before, but before the batch is saved.
 
-**Cost.** None. The archive of a generation that was both created and rotated while `ship` was down still stops it, even if that was empty, as its content cannot be read.
+The archive of an empty generation stopped it too. Those of xz and bzip2 have 32 and 14 bytes, and any content makes them larger, so they are now passed over.
 
-**Test.** `VanishedFileTest.archiveInAnotherFormatOfALogThatWasShippedInTwoBatchesIsNoError`.
+**Cost.** None. An empty archive in a further format still needs a generation that explains it.
+
+**Test.** `VanishedFileTest.archiveInAnotherFormatOfALogThatWasShippedInTwoBatchesIsNoError` and `emptyArchiveInAnotherFormatIsNoError`.

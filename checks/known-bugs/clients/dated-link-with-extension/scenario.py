@@ -1,6 +1,7 @@
-"""A followed link to access-DATE.log moves twice while ship is down. In the control the names end with the date."""
+"""A followed link to access-DATE.log moves twice while ship is down, and its first target is compressed. In the control the names end with the date."""
 
 import os
+import subprocess
 
 from harness import append_text, format_access_lines, move_link, run_scenario, stop_process
 
@@ -13,13 +14,15 @@ def count_lines(environment, is_control):
         target = os.path.join(data_directory, f"access-2027010{day}" + ("" if is_control else ".log"))
         append_text(target, format_access_lines(f"/{day}", 20))
         move_link(environment.live_log, target)
+        return target
 
-    write_day(1)
+    first_target = write_day(1)
     follower = environment.start_follower()
     environment.wait_for_watermark(20)
     stop_process(follower)
     write_day(2)
     write_day(3)
+    subprocess.run(["gzip", first_target], check=True)
     environment.start_follower()
     environment.wait_for_watermark(40)
     environment.wait_for_stable_watermark()

@@ -393,6 +393,7 @@ final class FileFollower implements Closeable {
                 } else if (resolution.ambiguity() != null) {
                     throw new IOException(resolution.ambiguity());
                 }
+                SkippedTargets.checkNoneSkipped(listCursors(), resolution.entries(), listing, positionFinder);
                 generations = next;
                 needsResolution = false;
             }

@@ -61,7 +61,7 @@ record RotationListing(
             files.addAll(listSiblings(
                     target,
                     sibling -> sibling.toString().startsWith(target.toString())
-                            || RotationNames.isDatedSibling(target, sibling)));
+                            || RotationNames.haveSamePattern(target, sibling)));
         }
         var rotated = new ArrayList<FileStatus>();
         var others = new ArrayList<FileStatus>();

@@ -67,8 +67,36 @@ final class RotationNames {
 
     /** Returns whether {@code other} is named like a link's {@code target} but for a final date of the same form, as by cronolog. */
     static boolean isDatedSibling(Path target, Path other) {
-        String targetName = target.toString();
-        String otherName = removeArchiveExtension(other);
+        return differOnlyInDate(target.toString(), removeArchiveExtension(other));
+    }
+
+    /**
+     * Returns whether three names differ only in a date before their extension, and that of {@code middle} is between the
+     * others. A last number that those have in common can be a port or a worker, so {@code middle} must have it too.
+     */
+    static boolean isDatedBetween(Path first, Path middle, Path last) {
+        String firstStem = removeExtension(first);
+        String middleStem = removeExtension(middle);
+        String lastStem = removeExtension(last);
+        return haveSamePattern(first, last)
+                && haveSamePattern(middle, last)
+                && differOnlyInDate(lastStem, firstStem)
+                && differOnlyInDate(lastStem, middleStem)
+                && firstStem.compareTo(middleStem) < 0
+                && middleStem.compareTo(lastStem) < 0
+                && (!getLastNumber(firstStem).equals(getLastNumber(lastStem))
+                        || getLastNumber(middleStem).equals(getLastNumber(lastStem)));
+    }
+
+    private static String removeExtension(Path path) {
+        return removeArchiveExtension(path).replaceFirst("[^0-9/]+\\z", "");
+    }
+
+    private static String getLastNumber(String stem) {
+        return stem.replaceFirst("(?s).*[^0-9]", "");
+    }
+
+    private static boolean differOnlyInDate(String targetName, String otherName) {
         Matcher date = DATE.matcher(targetName);
         return date.find()
                 && !otherName.equals(targetName)

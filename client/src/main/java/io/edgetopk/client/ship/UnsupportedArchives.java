@@ -5,6 +5,7 @@ import io.edgetopk.records.LogFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * explained by a generation that has left its rotated name, and is open or was read to its end.
  */
 final class UnsupportedArchives {
+    /** The size of an archive of no bytes, by extension. Any content makes it larger. */
+    private static final Map<String, Long> EMPTY_SIZES = Map.of(".xz", 32L, ".bz2", 14L);
+
     private UnsupportedArchives() {}
 
     /** Returns why following cannot continue, or null. */
@@ -46,12 +50,18 @@ final class UnsupportedArchives {
                     .ifPresent(archives::remove);
         }
         long minModifiedNs = unshippedSinceNs;
-        archives.removeIf(archive -> archive.modifiedNs() < minModifiedNs);
+        archives.removeIf(archive -> archive.modifiedNs() < minModifiedNs || isEmpty(archive));
         return archives.isEmpty()
                 ? null
                 : archives.stream().map(FileStatus::path).toList()
                         + " can have unshipped lines, and only gzip and zstd can be read. Decompress each in place, or move"
                         + " it out of the directory to continue without its lines, and start again";
+    }
+
+    private static boolean isEmpty(FileStatus archive) {
+        return EMPTY_SIZES.entrySet().stream()
+                .anyMatch(entry ->
+                        archive.path().toString().endsWith(entry.getKey()) && archive.size() == entry.getValue());
     }
 
     /** Returns whether {@code live} can be a new generation with the cursor's fingerprint, such as a header. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -290,6 +291,23 @@ class VanishedFileTest extends ShipTestBase {
         rotateToXz(".1");
         log.append(C);
         assertFollowed(A + B + C);
+    }
+
+    /** The archives are the output of xz and bzip2 for no input. */
+    @ParameterizedTest
+    @CsvSource({
+        "xz, fd377a585a000004e6d6b446000000001cdf44211fb6f37d010000000004595a",
+        "bz2, 425a683917724538509000000000"
+    })
+    void emptyArchiveInAnotherFormatIsNoError(String extension, String hexContent) throws IOException {
+        log.append(A);
+        assertFollowed(A);
+        follower.close();
+        rotateToXz(".2");
+        Files.write(log.getPath(".1." + extension), HexFormat.of().parseHex(hexContent));
+        log.touch(".1." + extension);
+        log.append(B);
+        assertFollowed(A + B);
     }
 
     /** As {@code cronolog --symlink} does. */
