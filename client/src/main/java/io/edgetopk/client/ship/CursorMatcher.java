@@ -36,6 +36,7 @@ final class CursorMatcher {
     private static final long MAX_DECOMPRESSED_SIZE = 1 << 20;
 
     private final List<FileCursor> cursors;
+    private final long saveTimeNs;
     private final RotationListing listing;
     private final Map<Integer, Long> openSizes;
     private final @Nullable FileStatus[] matches;
@@ -57,8 +58,10 @@ final class CursorMatcher {
     }
 
     /** {@code openSizes} has the content size for the index of each cursor whose file is open and intact. */
-    CursorMatcher(List<FileCursor> cursors, RotationListing listing, Map<Integer, Long> openSizes) throws IOException {
+    CursorMatcher(List<FileCursor> cursors, long saveTimeNs, RotationListing listing, Map<Integer, Long> openSizes)
+            throws IOException {
         this.cursors = cursors;
+        this.saveTimeNs = saveTimeNs;
         this.listing = listing;
         this.openSizes = openSizes;
         this.matches = new FileStatus[cursors.size()];
@@ -177,7 +180,9 @@ final class CursorMatcher {
         // Without cursors, the first run could not list it, because the link did not exist yet.
         if (isUnordered
                 && RotationNames.isDatedSibling(listing.target(), file.path())
-                && (cursors.isEmpty() || (precedesKnownGenerations(file) && replacesVanishedFile(file)))) {
+                && (cursors.isEmpty()
+                        ? file.modifiedNs() <= saveTimeNs
+                        : precedesKnownGenerations(file) && replacesVanishedFile(file))) {
             return true;
         }
         // A state of edgetopk 0.3 has no cursors for these files, so only their times show their age.
@@ -188,16 +193,35 @@ final class CursorMatcher {
     private boolean replacesVanishedFile(FileStatus file) {
         return IntStream.range(0, cursors.size())
                 .filter(index -> index != liveIndex && cursors.get(index).kind() != Kind.MISSING)
-                .anyMatch(index -> matches[index] == null && preservesOrder(index, file));
+                .anyMatch(index -> canBeReplacedBy(index, file));
+    }
+
+    /** Returns whether the cursor's file is gone or has a backup's name, and {@code file} fits its position among the names. */
+    boolean canBeReplacedBy(int index, FileStatus file) {
+        FileStatus match = matches[index];
+        return (match == null
+                        || (RotationNames.isBackupOf(file.path(), match.path())
+                                && listing.others().contains(match)))
+                && preservesOrder(index, file);
     }
 
     /** Returns whether {@code file} was last written before any generation without a fingerprint can have been. */
     private boolean predatesCursors(FileStatus file) {
         return !cursors.isEmpty()
                 && file.modifiedNs() < cursors.get(cursors.size() - 1).modifiedNs()
-                && cursors.stream()
+                && IntStream.range(0, cursors.size())
+                        .filter(index -> !isUnchangedEmptyFile(index))
+                        .mapToObj(cursors::get)
                         .filter(FileCursor::isUnread)
                         .allMatch(cursor -> cursor.fileSize() == 0 && file.modifiedNs() < cursor.modifiedNs());
+    }
+
+    /** No other file can hold the generation of such a cursor. */
+    private boolean isUnchangedEmptyFile(int index) {
+        FileStatus match = matches[index];
+        return match != null
+                && cursors.get(index).contentSize() == 0
+                && cursors.get(index).hasMetadataOf(match);
     }
 
     /** Returns whether the name of {@code file} is older than that of a generation before which nothing is unread. */

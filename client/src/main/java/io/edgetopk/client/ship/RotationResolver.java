@@ -54,14 +54,19 @@ final class RotationResolver {
      * Assigns the files of {@code listing} to generations.
      *
      * @param saved null on the first run, which excludes the files that have been rotated already
+     * @param saveTimeNs if {@code saved} is empty, the time since which the dated files behind a link are new
      * @param openSizes the content size for the index of each cursor whose file is open and intact
      * @throws java.nio.file.NoSuchFileException if a file was renamed or deleted meanwhile
      */
     static Resolution resolve(
-            @Nullable List<FileCursor> saved, RotationListing listing, Map<Integer, Long> openSizes, LogFormat format)
+            @Nullable List<FileCursor> saved,
+            long saveTimeNs,
+            RotationListing listing,
+            Map<Integer, Long> openSizes,
+            LogFormat format)
             throws IOException {
         List<FileCursor> cursors = saved == null ? List.of() : saved;
-        var matcher = new CursorMatcher(cursors, listing, openSizes);
+        var matcher = new CursorMatcher(cursors, saveTimeNs, listing, openSizes);
         matcher.matchFiles();
         var copyDetector = new CopyDetector(cursors, listing, matcher, format);
         if (saved != null) {
@@ -123,6 +128,7 @@ final class RotationResolver {
                 .filter(entry -> entry.previousIndex() >= 0)
                 .forEach(entry -> isPresent[entry.previousIndex()] = true);
         var entries = new ArrayList<Entry>();
+        int missingCount = 0;
         for (int index = cursors.size() - 1; index >= 0; index--) {
             FileCursor cursor = cursors.get(index);
             // An unread file has no fingerprint, so any new file can be its archive.
@@ -130,9 +136,13 @@ final class RotationResolver {
             boolean isRestorable = cursor.position().hasContent()
                     && cursor.kind() != Kind.EXCLUDED
                     && matcher.getMatch(index) == null
-                    && entries.size() < MAX_MISSING_CURSOR_COUNT;
+                    && missingCount < MAX_MISSING_CURSOR_COUNT;
             if (!isPresent[index] && (isReadable || isRestorable)) {
                 entries.add(0, new Entry(cursor.withKind(Kind.MISSING), null, index));
+                missingCount++;
+            } else if (listing.live() == null && cursor.kind() == Kind.EXCLUDED && matcher.getMatch(index) == null) {
+                // The path can be a link, and the directory of its target is not listed while it is absent.
+                entries.add(0, new Entry(cursor, null, index));
             }
         }
         return entries;
