@@ -193,11 +193,11 @@ public final class ParsedRecord {
         return isAscii;
     }
 
-    /** Notes that a field has a decoded escape, which can be any byte. */
     void markAmbiguousHost() {
         hasAmbiguousHost = true;
     }
 
+    /** Notes that a field has a decoded escape, which can be any byte. */
     void markNonAscii() {
         isAscii = false;
     }
