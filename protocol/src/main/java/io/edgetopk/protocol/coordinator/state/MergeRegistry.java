@@ -299,12 +299,16 @@ public final class MergeRegistry {
                         && source.log().watermark() < registered.log().watermark())) {
             return "the directory lacks events that site " + site.id
                     + " has reported: merge its final directory, not a backup or a fork";
-        } else if (!previousId.isEmpty() && !previousId.equals(receiver.id) && !mayReplace(previousId, receiver)) {
+        } else if (!previousId.isEmpty()
+                && !previousId.equals(receiver.id)
+                && !mayReplace(previousId, receiver, source)) {
             SiteRecord previous = sites.find(previousId);
             return "site " + site.id + " is merged into site " + previousId + ", so its events would count twice:"
                     + (previous != null && isMerged(previous.logId)
                             ? " merge the directory of that site, which has them"
-                            : " merge it into that site again, or reset and then retire that site first");
+                            : " merge it into that site again, or "
+                                    + (mayHaveCounts(previousId, source) ? "reset and then " : "")
+                                    + "retire that site first");
         }
         var writer = new BitWriter();
         getMerges().values().forEach(merge -> merge.write(writer));
@@ -349,25 +353,41 @@ public final class MergeRegistry {
 
     /** Returns the site that reports the log of {@code source}, or else the one that its marker names, or an empty id. */
     private String findUnregisteredReceiverId(MergeSource source) {
-        return rankings.getAll().stream()
-                .flatMap(ranking -> ranking.sites.values().stream())
-                .filter(ranked -> !isMerged(ranked.site.logId))
-                .filter(ranked -> ranked.certificate.coverage().mergedLogs().stream()
-                        .anyMatch(log -> log.logId() == source.log().logId()))
-                .map(RankedSite::getId)
+        return findReportingSites(source)
+                .filter(site -> !isMerged(site.logId))
+                .map(site -> site.id)
                 .min(String::compareTo)
                 .orElse(source.markedReceiverId());
     }
 
-    /** Returns true if an operator has given up the log of {@code previousId}, or {@code receiver} counts that log. */
-    private boolean mayReplace(String previousId, SiteRecord receiver) {
+    /** Returns the site of each certificate that includes the log of {@code source}. */
+    private Stream<SiteRecord> findReportingSites(MergeSource source) {
+        return rankings.getAll().stream()
+                .flatMap(ranking -> ranking.sites.values().stream())
+                .filter(ranked -> ranked.certificate.coverage().mergedLogs().stream()
+                        .anyMatch(log -> log.logId() == source.log().logId()))
+                .map(ranked -> ranked.site);
+    }
+
+    /** Returns false if the merge into {@code receiverId} has ended before its last step, which the marker precedes. */
+    private boolean mayHaveCounts(String receiverId, MergeSource source) {
+        return source.markedReceiverId().equals(receiverId)
+                || findReportingSites(source).anyMatch(site -> site.id.equals(receiverId));
+    }
+
+    /**
+     * Returns true if {@code receiver} counts the log of {@code previousId}, or if that site is retired and either is
+     * reset or never got the counts of {@code source}.
+     */
+    private boolean mayReplace(String previousId, SiteRecord receiver, MergeSource source) {
         SiteRecord previous = sites.find(previousId);
         if (previous == null) {
             return false;
         }
         List<SiteRecord> holders = sites.listReceivers(previous);
         return holders.isEmpty()
-                ? previous.state == SiteState.RETIRED && previous.certifiedIncarnationId == 0
+                ? previous.state == SiteState.RETIRED
+                        && (previous.certifiedIncarnationId == 0 || !mayHaveCounts(previousId, source))
                 : holders.contains(receiver);
     }
 
