@@ -134,6 +134,16 @@ public final class MergeRegistry {
                 : null;
     }
 
+    /** Adds {@code siteId} to a rebuild's roster that omits it, if it is a merge's receiver, so that it can be reset or retired. */
+    void registerOmittedReceiver(String siteId) {
+        if (sites.find(siteId) == null
+                && sites.size() < SiteRegistry.MAX_SITES
+                && getMerges().values().stream()
+                        .anyMatch(merge -> merge.receiverId().equals(siteId))) {
+            sites.register(siteId).awaited = true;
+        }
+    }
+
     /** Takes the merges that a site has saved and a rebuilt cluster lacks. */
     void adoptMerges(RankingCatalog saved) {
         Collection<RegisteredMerge> adopted = saved.findMergesNewerThan(rankings.catalog);

@@ -346,6 +346,7 @@ public final class ReplicatedState {
             return applyCatalogChange(command, createdAtMs);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
+        merges.registerOmittedReceiver(siteId);
         SiteRecord site = sites.find(siteId);
         if (site == null) {
             return "site " + siteId + " is not registered";
