@@ -1,0 +1,11 @@
+# A rebuild undoes the retirement of a merged site that was given up (open)
+
+**Found by** a model testing the operator's tools.
+
+**Symptom.** A merged site was retired with its lost receiver. After a rebuild without both it is `active` and stale, so the rankings are `degraded` until it is retired again.
+
+**Cause.** The sites restore the registered merge, which does not record a retirement. That state equals the one of a merge whose receiver was lost with the coordinator, and must be flagged.
+
+**Why it is open.** A fix adds the retirement to `RegisteredMerge`, and so changes the catalog's format. It was not tried. No count is wrong.
+
+**Test.** `checks/known-bugs/operator/rebuild-reactivates-given-up-merged-site`, expected to fail.
