@@ -3,24 +3,15 @@
 The control stays on release 0.3.
 """
 
-import os
 import time
 
-from cluster import HarnessError, create_time_zone, format_time, run_scenario
-from faults import create_ranking
+from cluster import HarnessError, format_time, run_scenario
+from faults import merge_on_previous_release
 
 
 def check_final_answer(cluster, is_control):
     current_executable = cluster.executable
-    cluster.executable = os.path.join(os.environ["RELEASE_0_3"], "bin", "edgetopk")
-    cluster.start_cluster({"s1": [], "s2": []})
-    cluster.send_events("s2", {"/b": 50})
-    cluster.stop_node("s2")
-    cluster.retire_site("s2")
-    cluster.merge_directory("s2", "s1")
-    boundary_s = int(time.time()) + 30
-    create_ranking(cluster, "hourly", window="hour", grace="0s", time_zone=create_time_zone(boundary_s))
-    cluster.send_events("s1", {"/a": 10})
+    boundary_s = merge_on_previous_release(cluster)
     if not is_control:
         cluster.executable = current_executable
         for node_id, start_node in (("c1", cluster.start_coordinator), ("s1", cluster.start_site)):
