@@ -8,6 +8,7 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -25,8 +26,9 @@ public final class PrivateDirectories {
      */
     public static void createOrRestrict(Path directory) throws IOException {
         if (!Files.isDirectory(directory)) {
-            Files.createDirectories(directory.toAbsolutePath().getParent());
-            Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+            Directories.createIfAbsent(
+                    Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+            Directories.createIfAbsent(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
         }
         PosixFileAttributes attributes = Files.readAttributes(directory, PosixFileAttributes.class);
         if (!attributes.permissions().contains(PosixFilePermission.OTHERS_EXECUTE)) {

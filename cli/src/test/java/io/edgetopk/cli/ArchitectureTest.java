@@ -12,6 +12,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.lang.CompositeArchRule;
 import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -65,6 +68,19 @@ class ArchitectureTest {
     @Test
     void oracleSharesNoLogicWithTheProduct() {
         checkNoDependency("workload", List.of("site", "coordinator", "protocol"));
+    }
+
+    /** {@code transport} precedes the module of {@code Directories}. */
+    @Test
+    void directoriesAreCreatedByTheMethodThatAcceptsLinksOnEveryJdk() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(toPackagePattern("transport"))
+                .and()
+                .doNotHaveSimpleName("Directories")
+                .should()
+                .callMethod(Files.class, "createDirectories", Path.class, FileAttribute[].class)
+                .check(PRODUCT);
     }
 
     @Test

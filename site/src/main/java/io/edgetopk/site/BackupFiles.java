@@ -1,5 +1,6 @@
 package io.edgetopk.site;
 
+import io.edgetopk.files.Directories;
 import io.edgetopk.protocol.message.BackupMessage;
 import io.edgetopk.protocol.message.BackupMessage.Chunk;
 import io.edgetopk.protocol.message.BackupMessage.ListTimes;
@@ -93,7 +94,7 @@ final class BackupFiles {
     }
 
     private void writeChunk(Path directory, long linkId, Write write) throws IOException {
-        Path temporary = Files.createDirectories(directory).resolve(write.timeMs() + "." + linkId + ".tmp");
+        Path temporary = Directories.createIfAbsent(directory).resolve(write.timeMs() + "." + linkId + ".tmp");
         try {
             if (write.offset() == 0) {
                 Files.write(temporary, write.chunk().bytes());

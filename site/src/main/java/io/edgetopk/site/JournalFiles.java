@@ -1,5 +1,6 @@
 package io.edgetopk.site;
 
+import io.edgetopk.files.Directories;
 import io.edgetopk.protocol.site.JournalStore;
 import io.edgetopk.transport.ThreadPools;
 import java.io.IOException;
@@ -68,7 +69,7 @@ final class JournalFiles implements JournalStore {
             } else if (records.isEmpty()) {
                 Files.deleteIfExists(file);
             } else {
-                Path temporary = Files.createDirectories(directory).resolve(rankingId + ".tmp");
+                Path temporary = Directories.createIfAbsent(directory).resolve(rankingId + ".tmp");
                 Files.deleteIfExists(temporary);
                 try {
                     writeFile(temporary, records, StandardOpenOption.CREATE_NEW, /* sync= */ true);

@@ -2,6 +2,7 @@ package io.edgetopk.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import io.edgetopk.files.Directories;
 import io.edgetopk.files.PrivateDirectories;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class ClusterDirectory implements AutoCloseable {
             Ports.checkAvailable(layout.getAllPorts());
             var directory = new ClusterDirectory(root, lockChannel, layout);
             Files.deleteIfExists(directory.getManifestFile());
-            Files.createDirectories(root.resolve("logs"));
+            Directories.createIfAbsent(root.resolve("logs"));
             directory.certificates.issueMissing(
                     NodeRole.COORDINATOR, listAll(layout.coordinatorCount(), ClusterDirectory::getCoordinatorId));
             directory.certificates.issueMissing(

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.history;
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.Sections.CorruptFileException;
+import io.edgetopk.files.Directories;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.FileOutputStream;
@@ -87,7 +88,7 @@ public final class HourFiles {
 
     private void replaceFile(String ranking, long hourMs, byte[] bytes) throws IOException {
         cachedTimes.remove(ranking);
-        Files.createDirectories(root.resolve(ranking));
+        Directories.createIfAbsent(root.resolve(ranking));
         Path temporary = root.resolve(ranking).resolve("hour.tmp");
         try (var output = new FileOutputStream(temporary.toFile())) {
             output.write(bytes);

@@ -1,12 +1,12 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.files.Directories;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.ratis.util.AtomicFileOutputStream;
 
 /**
  * The index of a committed entry that this replica's log has synced. Raft never removes such an entry, so a log that ends
@@ -29,11 +29,8 @@ final class CommitMark implements Closeable {
     static CommitMark open(Path raftDirectory) throws IOException {
         Path file = raftDirectory.resolve("commit-mark");
         if (!Files.exists(file)) {
-            Files.createDirectories(raftDirectory);
-            try (var output = new AtomicFileOutputStream(file.toFile())) {
-                output.write(encodeIndex(-1).array());
-            }
-            FileSync.syncPath(raftDirectory);
+            Directories.createIfAbsent(raftDirectory);
+            FileSync.createFile(file, encodeIndex(-1).array());
         }
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
         if (content.limit() != FILE_BYTES || !content.equals(encodeIndex(content.getLong(0)))) {

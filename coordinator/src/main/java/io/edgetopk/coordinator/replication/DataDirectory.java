@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import org.apache.ratis.util.AtomicFileOutputStream;
 
 /** A replica's data directory: locked while it is open, and marked with the format version and the replica id. */
 final class DataDirectory implements Closeable {
@@ -78,9 +77,7 @@ final class DataDirectory implements Closeable {
     private void checkOrWriteFormat(String expected) throws IOException {
         Path file = root.resolve("format");
         if (!Files.exists(file)) {
-            try (var output = new AtomicFileOutputStream(file.toFile())) {
-                output.write((expected + "\n").getBytes(StandardCharsets.UTF_8));
-            }
+            FileSync.createFile(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
         }
         String actual = Files.readString(file).strip();
         if (!actual.equals(expected)) {

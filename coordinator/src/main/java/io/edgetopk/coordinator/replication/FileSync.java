@@ -5,6 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,14 @@ final class FileSync {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
+    }
+
+    /** Gives {@code file} its name once it is durable. Ratis's {@code AtomicFileOutputStream} does so also after a failed write. */
+    static void createFile(Path file, byte[] content) throws IOException {
+        Path temporary = Files.write(Path.of(file + ".tmp"), content);
+        syncPath(temporary);
+        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(file.toAbsolutePath().resolveSibling("."));
     }
 
     /**

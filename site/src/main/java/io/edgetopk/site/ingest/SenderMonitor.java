@@ -3,6 +3,7 @@ package io.edgetopk.site.ingest;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SenderReport;
+import io.edgetopk.files.Directories;
 import io.edgetopk.transport.Metrics;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpException;
@@ -187,7 +188,7 @@ public final class SenderMonitor {
 
     private void saveReport(String id, SenderReport report) {
         try {
-            Files.write(Files.createDirectories(directory).resolve(id), Json.toBytes(report));
+            Files.write(Directories.createIfAbsent(directory).resolve(id), Json.toBytes(report));
         } catch (IOException e) {
             LOG.warn("Cannot save sender {}, so a restart of the site may forget it: {}", id, e.toString());
         }

@@ -94,7 +94,7 @@ public final class CertificateAuthority {
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-            Files.createDirectories(tlsDirectory);
+            createDirectory(tlsDirectory);
             PemFiles.writeCertificate(tlsDirectory.resolve(NodeCredentials.AUTHORITY_FILE), certificate.getEncoded());
             PemFiles.writePrivateKey(tlsDirectory.resolve(NodeCredentials.KEY_FILE), keys.getPrivate());
             PemFiles.writeCertificate(
@@ -148,7 +148,7 @@ public final class CertificateAuthority {
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
             byte[] encoded = signCertificate(builder, keys.getPrivate());
-            Files.createDirectories(directory);
+            createDirectory(directory);
             PemFiles.writePrivateKey(directory.resolve(KEY_FILE), keys.getPrivate());
             PemFiles.writeCertificate(directory.resolve(NodeCredentials.AUTHORITY_FILE), encoded);
         } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -183,6 +183,13 @@ public final class CertificateAuthority {
     private static GeneralName toGeneralName(String host) {
         checkHost(host);
         return new GeneralName(isIpAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    /** On older JDKs, {@link Files#createDirectories} rejects a symbolic link to a directory (JDK-8294193). */
+    private static void createDirectory(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(directory);
+        }
     }
 
     private static boolean isIpAddress(String host) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.edgetopk.files.Directories;
 import io.edgetopk.files.PrivateDirectories;
 import java.io.EOFException;
 import java.io.IOException;
@@ -125,7 +126,7 @@ public final class FileDisk implements Disk {
             throw new IOException("data directory path " + path + " is not a directory");
         }
         createDirectoriesAndSync(parent);
-        Files.createDirectories(path);
+        Directories.createIfAbsent(path);
         syncDirectory(parent);
     }
 
