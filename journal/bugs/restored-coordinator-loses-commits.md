@@ -14,6 +14,10 @@ none of its sites is stale, for at most 10 s (`SiteReportGate`). `SiteReportGate
 
 **Cost.** A restart of every replica gives no answer for 10 s in each ranking with a site that is down or stale. It gave `degraded` ones. With all sites up, only the `degraded` answers before the first `live` one are gone.
 
+**Fixed: two routes without the gate,** found by a model reading the code, and shown on real processes. `/metrics/rankings` and `/v1/rankings` gave the backup's count of 10 after 30. Both now wait for each
+ranking that they show, at the same cost. `/v1/sites` has no counts and stays open, and the 503 names the missing sites. `/metrics` and `/v1/status` show a replica's own state, which also goes back in any restart, and must
+answer without a leader. `SiteReportGateTest.countsOfAllRankingsAreServedOnlyAfterTheTimeout` and `missingSitesAreVisibleWhileARankingIsWithheld` show it.
+
 **Still open.** A site that is away for those 10 s, or that registered after the backup; `force-recovery` beside a replica that kept running; the lost commands.
 
 **Rejected.**

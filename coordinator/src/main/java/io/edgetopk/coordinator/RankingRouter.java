@@ -8,6 +8,7 @@ import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Adds the resources of a ranking under {@code /v1/rankings/NAME}, and for {@code default} also under {@code /v1/topk}. */
 final class RankingRouter {
@@ -54,6 +55,16 @@ final class RankingRouter {
     /** The read may complete on the thread that applies log entries, so the result continues on the request's thread. */
     CompletableFuture<AppliedState> readState(Request request) {
         return continueRead(request, reader.readState());
+    }
+
+    /** Reads the state for a response with the counts of the rankings that {@code isSelected} accepts by name. */
+    CompletableFuture<AppliedState> readCounts(Request request, Predicate<String> isSelected) {
+        return readState(request).thenApply(state -> {
+            state.rankings().values().stream()
+                    .filter(ranking -> isSelected.test(ranking.name()))
+                    .forEach(reportGate::checkRanking);
+            return state;
+        });
     }
 
     private static CompletableFuture<AppliedState> continueRead(Request request, CompletableFuture<AppliedState> read) {

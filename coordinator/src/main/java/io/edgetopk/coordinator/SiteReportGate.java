@@ -3,6 +3,8 @@ package io.edgetopk.coordinator;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.transport.http.HttpException;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -48,16 +50,19 @@ final class SiteReportGate {
         if (!isClosed()) {
             return;
         }
-        if (ranking.findAnswer()
-                .filter(answer -> answer.sites().stream()
-                        .allMatch(site -> !site.stale() || site.state() == Answer.SiteState.RETIRED))
-                .isPresent()) {
+        Optional<List<String>> staleIds = ranking.findAnswer()
+                .map(answer -> answer.sites().stream()
+                        .filter(site -> site.stale() && site.state() != Answer.SiteState.RETIRED)
+                        .map(Answer.Site::id)
+                        .toList());
+        if (staleIds.filter(List::isEmpty).isPresent()) {
             reportedRankingIds.add(ranking.view().id());
         } else if (!reportedRankingIds.contains(ranking.view().id())) {
             throw new HttpException(
                     503,
                     "not_current",
-                    "every replica has restarted, and waits up to " + TIMEOUT_MS + " ms for the reports of the sites");
+                    "every replica has restarted, and waits up to " + TIMEOUT_MS + " ms for the reports of the sites"
+                            + staleIds.map(ids -> " " + ids).orElse(""));
         }
     }
 }

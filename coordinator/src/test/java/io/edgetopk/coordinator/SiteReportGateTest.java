@@ -56,6 +56,39 @@ class SiteReportGateTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/rankings", "/metrics/rankings", "/metrics/rankings?ranking=default"})
+    void countsOfAllRankingsAreServedOnlyAfterTheTimeout(String path) throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            startCluster(cluster).close();
+            cluster.stopServer("c1");
+            cluster.startServer("c1");
+
+            assertThat(cluster.sendGet("c1", path).statusCode()).isEqualTo(200);
+
+            assertThat(cluster.getReplica("c1").findRecoveryAgeMs().orElse(0))
+                    .isGreaterThanOrEqualTo(SiteReportGate.TIMEOUT_MS);
+        }
+    }
+
+    @Test
+    void missingSitesAreVisibleWhileARankingIsWithheld() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            startCluster(cluster).close();
+            cluster.stopServer("c1");
+            cluster.startServer("c1");
+
+            await().atMost(TestCoordinators.TIMEOUT).pollInSameThread().until(() -> {
+                assertThat(sendGetOnce(cluster, "/v1/sites").body()).doesNotContain("every replica has restarted");
+                HttpResponse<String> response = sendGetOnce(cluster, "/v1/topk");
+                if (response.body().contains("every replica has restarted")) {
+                    assertThat(response.body()).contains("s1");
+                }
+                return response.statusCode() == 200;
+            });
+        }
+    }
+
     @Test
     void replicaThatRestartsAloneDoesNotWaitForASiteThatIsDown() throws Exception {
         try (var cluster = new TestCoordinators(directory, "c1", "c2", "c3")) {
@@ -77,6 +110,13 @@ class SiteReportGateTest {
                         return response.statusCode() == 200;
                     });
         }
+    }
+
+    private static HttpResponse<String> sendGetOnce(TestCoordinators cluster, String path)
+            throws IOException, InterruptedException {
+        return TestCoordinators.HTTP.send(
+                cluster.createRequest("c1", path, TestCoordinators.READ_TOKEN).build(),
+                HttpResponse.BodyHandlers.ofString());
     }
 
     private static TestSite startCluster(TestCoordinators cluster) throws IOException {
