@@ -8,6 +8,9 @@
 
 **Fix.** A proof that is blocked by unreachable sites loses that tie. One that only waits for a round does not, because closing then would exclude a retired site that has reported.
 
-**Cost.** None.
+**A gap in it,** found by a model reading the code: with two lost sites, or one and a merge, the blocked proof covered more active sites and needed no tie. `awaited_sites` named the running or merged site until the lost ones
+were retired. A blocked proof now yields whenever it is not final, and the one over the reachable sites is not blocked.
 
-**Test.** `PeriodCloserTest.proofThatALostSiteBlocksYieldsToTheOneOverTheReachableSites`.
+**Cost.** The answer that is not final yet omits the lost sites that have reported.
+
+**Tests.** `PeriodCloserTest.proofThatALostSiteBlocksYieldsToTheOneOverTheReachableSites`, `blockedProofYieldsAlthoughItCoversMoreSites`, `blockedProofThatIsFinalDoesNotYield`.

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -112,17 +113,25 @@ record ClosingPeriod(
                         .filter(site -> site.state() != Answer.SiteState.RETIRED)
                         .map(Answer.Site::id)
                         .collect(Collectors.toSet());
-        return Stream.of(status.answer(), status.reachableAnswer())
+        long createdAtMs = status.createdAtMs();
+        Function<Answer, PeriodAnswer> converter = proved ->
+                createAnswer(proved, live.sites(), createdAtMs, ranking.view().createdAtMs());
+        Answer reachable = status.reachableAnswer();
+        boolean hasUnblockedProof = reachable != null && !isBlockedByLostSites(reachable);
+        return Stream.of(status.answer(), reachable)
                 .filter(Objects::nonNull)
+                // A blocked proof lacks sites that have reported since, and would name those as the awaited ones.
+                .filter(proved -> !(hasUnblockedProof && isBlockedByLostSites(proved))
+                        || converter.apply(proved).isFinal())
                 .max(Comparator.<Answer>comparingLong(answer -> countReported(answer, activeIds::contains))
-                        // Such a proof does not advance while those sites are away.
-                        .thenComparing(answer -> answer.blockedReason() != Answer.BlockedReason.UNREACHABLE_SITES)
+                        .thenComparing(answer -> !isBlockedByLostSites(answer))
                         .thenComparingLong(answer -> countReported(answer, id -> true)))
-                .map(proved -> createAnswer(
-                        proved,
-                        live.sites(),
-                        status.createdAtMs(),
-                        ranking.view().createdAtMs()));
+                .map(converter);
+    }
+
+    /** Such a proof does not advance while those sites are away. */
+    private static boolean isBlockedByLostSites(Answer proved) {
+        return proved.blockedReason() == Answer.BlockedReason.UNREACHABLE_SITES;
     }
 
     /** Returns true if a limit prevents the proof, whichever sites return. */

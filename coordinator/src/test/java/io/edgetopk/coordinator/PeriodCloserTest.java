@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodCloserTest implements PeriodCloser.Environment {
@@ -185,13 +187,40 @@ class PeriodCloserTest implements PeriodCloser.Environment {
 
         applyEntry(GRACE_END_MS + 1000);
 
-        assertThat(states.current
-                        .closings()
-                        .get("r")
-                        .findAnswer(states.current.rankings().get("r"))
-                        .orElseThrow()
-                        .awaitedSites())
-                .containsExactly("s2");
+        assertThat(getAwaitedSites()).containsExactly("s2");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACTIVE", "RETIRED"})
+    void blockedProofYieldsAlthoughItCoversMoreSites(Answer.SiteState stateOfS4) {
+        states.closing = createClosing(0, true);
+        List<Answer.Site> reported = Stream.of("s1", "s2", "s3")
+                .map(id -> createSite(id, ACTIVE, START_MS))
+                .toList();
+        Answer.Site returnedOrMerged = createSite("s4", stateOfS4, START_MS);
+        states.sites =
+                Stream.concat(reported.stream(), Stream.of(returnedOrMerged)).toList();
+        states.mergedSites = stateOfS4 == RETIRED ? Map.of("s4", new ClosingPeriod.MergedSite("s1", 1)) : Map.of();
+        states.closingSites = reported;
+        states.reachableClosingSites = List.of(reported.get(0), returnedOrMerged);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(getAwaitedSites()).containsExactly("s2", "s3");
+    }
+
+    @Test
+    void blockedProofThatIsFinalDoesNotYield() {
+        states.closing = createClosing(0, true);
+        states.sites = List.of(createSite("s1", ACTIVE, START_MS), createSite("s2", ACTIVE, START_MS));
+        states.closingSites = states.sites;
+        states.reachableClosingSites = states.sites.subList(0, 1);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(stored).singleElement().matches(PeriodAnswer::isFinal);
     }
 
     @Test
@@ -335,6 +364,15 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private void applyEntry(long elapsedMs) {
         states.applyEntry(elapsedMs);
         closer.handleNewState(states.previous, states.current, elapsedMs);
+    }
+
+    private List<String> getAwaitedSites() {
+        return states.current
+                .closings()
+                .get("r")
+                .findAnswer(states.current.rankings().get("r"))
+                .orElseThrow()
+                .awaitedSites();
     }
 
     private void checkProposed(long elapsedMs, boolean isDue) {
