@@ -24,5 +24,10 @@
   at most times with 400 sites, and would still miss a site that is cut off just after the commit.
 - **Cost:** 8 bytes in each catalog update. Creating a window, or changing it, takes 5 s while a site that has never reported it is unreachable. A catalog that needs
   over 1.5 s on a slow link can make the first window `degraded`.
-- **Not fixed, by reading:** a late site still compares wall clocks, so a leader that is ahead hides a gap of that length.
+- **A leader that is ahead** hid a gap of that length, as a model found by reading. On real processes, with 30 s or 6 s, a `live` final answer lacked a partitioned site's 1,000 events.
+  A late site now marks up to its last batch, whatever its time, if the leader is ahead, was at their last comparison, or has dated the ranking in the future. A delay cannot cause any of these.
+  The cost: such a site can be stale in the first window without a missing event.
+- **Rejected:** dating the creation by the sites' median clock. One wrong site could then date a ranking, and its first period, in 1970.
+- **Still open:** the leader's clock is ahead only while the site is away, or the site restarts; the site returns after that lead has passed; and it has no batch from after it. It then has the same
+  log, catalog and clocks as a site whose batches preceded the creation. `operator/corrected-leader-clock-hides-adoption-gap` is expected to fail.
 - **Tests:** `NewRankingTest`, `AdoptionGapsTest`, `CoordinatorServerTest.creationOfAWindowWaitsUntilAnUnreachableSiteCanDetectItsGap`.

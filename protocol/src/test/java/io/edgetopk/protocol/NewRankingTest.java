@@ -47,6 +47,36 @@ class NewRankingTest {
         assertThat(site.timelyCatalogCount).isZero();
     }
 
+    /** The leader's error is given for the site's previous session, for the creation and for the site's return. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 0, 0",
+        "1500, 1500, 1500, 0",
+        "-30000, -30000, -30000, 0",
+        "0, 30000, 0, 1",
+        "5000, 5000, 0, 1",
+        "0, 5000, 5000, 1"
+    })
+    void returningSiteDistrustsTheCreationTimeOfALeaderThatIsAhead(
+            long previousErrorMs, long creationErrorMs, long returnErrorMs, int expectedUndatedCount) {
+        TestSite site = cluster.sites.get(0);
+        cluster.runFor(5000);
+        cluster.leaderEpochOffsetMs = previousErrorMs;
+        cluster.runFor(5000);
+        cluster.disconnect(site);
+        cluster.leaderEpochOffsetMs = creationErrorMs;
+        cluster.runFor(1000);
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h"))));
+        cluster.leaderEpochOffsetMs = returnErrorMs;
+        cluster.runFor(10_000);
+
+        cluster.connect(site);
+        cluster.runFor(5000);
+
+        assertThat(site.registration.catalog().findEntry("recent")).isPresent();
+        assertThat(site.undatedCatalogCount).isEqualTo(expectedUndatedCount);
+    }
+
     @Test
     void plannerWaitsForTheFirstReportsOfAQuorum() {
         cluster.commit(Commands.deleteRanking("default"));

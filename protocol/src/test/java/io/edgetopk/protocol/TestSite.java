@@ -46,6 +46,7 @@ final class TestSite implements SiteLog, JournalStore {
     boolean isAtTotalLimit;
     int laggingSenderCount;
     int timelyCatalogCount;
+    int undatedCatalogCount;
 
     /** They take effect at the next start. */
     SortedMap<String, String> labels = new TreeMap<>();
@@ -208,6 +209,12 @@ final class TestSite implements SiteLog, JournalStore {
     @Override
     public void saveCatalogUpdateAndSync(Registration newRegistration) {
         timelyCatalogCount++;
+        saveRegistrationAndSync(newRegistration);
+    }
+
+    @Override
+    public void saveUndatedRegistrationAndSync(Registration newRegistration) {
+        undatedCatalogCount++;
         saveRegistrationAndSync(newRegistration);
     }
 

@@ -18,6 +18,7 @@ final class EventClock {
     private final LongSupplier siteEpochMs;
     private long offsetMs;
     private boolean hasAgreed;
+    private boolean wasLeaderAhead;
     private @Nullable ClockCorrection correction;
 
     // The monotonic time and the offset of each reading since the last agreement.
@@ -41,13 +42,25 @@ final class EventClock {
         long differenceMs = epochMs - leaderEpochMs;
         if (Math.abs(differenceMs) <= WALL_CLOCK_TOLERANCE_MS) {
             adoptAgreedTime(epochMs, nowMs);
+            wasLeaderAhead = false;
             return 0;
         } else if (!hasAgreed) {
             // Nothing shows which clock is wrong, and the leader's is the one that all other sites check.
             boolean mayBeDelay = differenceMs > 0 && differenceMs <= MAX_SCHEDULE_DELAY_MS;
             offsetMs = (mayBeDelay ? epochMs : leaderEpochMs) - nowMs;
         }
+        wasLeaderAhead = isInFuture(leaderEpochMs, nowMs);
         return differenceMs;
+    }
+
+    /** Returns true if {@code epochMs} is later than the events' present time by more than the clocks' tolerance. */
+    boolean isInFuture(long epochMs, long nowMs) {
+        return epochMs > nowMs + offsetMs + WALL_CLOCK_TOLERANCE_MS;
+    }
+
+    /** Returns true if the leader's clock was {@link #isInFuture} at the last comparison. */
+    boolean wasLeaderAhead() {
+        return wasLeaderAhead;
     }
 
     /** Returns true once the site's wall clock has agreed with the leader's. Until then, either can be the wrong one. */

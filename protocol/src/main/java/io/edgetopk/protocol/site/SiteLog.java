@@ -15,6 +15,11 @@ public interface SiteLog extends LogMetadata {
         saveRegistrationAndSync(registration);
     }
 
+    /** Does the same for a late catalog whose creation times may be too high, so that any saved batch can follow a creation. */
+    default void saveUndatedRegistrationAndSync(Registration registration) {
+        saveRegistrationAndSync(registration);
+    }
+
     /**
      * Seals a cut of one ranking, at the batch boundary that covers every acknowledged event and only saved ones. No
      * read of the ranking's previous cut is running.

@@ -328,7 +328,11 @@ public final class SiteProtocol implements LinkProtocol {
             gate.closeUntilConfirmed(); // A full disk can prevent saving the diverged registration.
         }
         if (!received.equals(saved)) {
-            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume, false));
+            long leaderEpochMs =
+                    resume.schedule().leaderTimeMs() + resume.schedule().epochOffsetMs();
+            boolean isAhead =
+                    eventClock.isInFuture(leaderEpochMs, nowMs) || isCreationTimeAhead(saved, received, nowMs);
+            output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume, false, isAhead));
             return;
         }
         gate.handleSession();
@@ -367,7 +371,21 @@ public final class SiteProtocol implements LinkProtocol {
             return;
         }
         session.retainRankings(counted);
-        output.tasks().add(new StoreTask.SaveRegistration(received, linkId, update, !session.isLate(update, nowMs)));
+        output.tasks()
+                .add(new StoreTask.SaveRegistration(
+                        received,
+                        linkId,
+                        update,
+                        !session.isLate(update, nowMs),
+                        isCreationTimeAhead(saved, received, nowMs)));
+    }
+
+    /** A leader whose clock is ahead dates a ranking after batches that followed its creation. */
+    private boolean isCreationTimeAhead(Registration saved, Registration received, long nowMs) {
+        return eventClock.wasLeaderAhead()
+                || received.catalog().listRankings().stream()
+                        .filter(entry -> !saved.catalog().containsId(entry.id()))
+                        .anyMatch(entry -> eventClock.isInFuture(entry.createdAtMs(), nowMs));
     }
 
     private void handleRegistrationSaved(StoreTask.SaveRegistration task, long nowMs, Output output) {

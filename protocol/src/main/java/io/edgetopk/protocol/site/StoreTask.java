@@ -24,8 +24,13 @@ public sealed interface StoreTask {
     record CertificateRequest(
             RankingReporter reporter, @Nullable Tick sealTick, List<Payload> plans, KeyBudget budget) {}
 
-    /** {@code answer} is the resume or the catalog update that {@code linkId} has brought. Only an update can be {@code isTimely}. */
-    record SaveRegistration(Registration registration, long linkId, Message answer, boolean isTimely)
+    /**
+     * {@code answer} is the resume or the catalog update that {@code linkId} has brought. Only an update can be {@code isTimely}.
+     *
+     * @param isCreationTimeAhead whether a new ranking's creation time may be from a clock that was ahead of the events' times
+     */
+    record SaveRegistration(
+            Registration registration, long linkId, Message answer, boolean isTimely, boolean isCreationTimeAhead)
             implements StoreTask {}
 
     record SaveClockCorrection(ClockCorrection correction) implements StoreTask {}

@@ -45,6 +45,8 @@ public record TaskRunner(
         } else if (task instanceof StoreTask.SaveRegistration save) {
             if (save.isTimely()) {
                 log.saveCatalogUpdateAndSync(save.registration());
+            } else if (save.isCreationTimeAhead()) {
+                log.saveUndatedRegistrationAndSync(save.registration());
             } else {
                 log.saveRegistrationAndSync(save.registration());
             }

@@ -52,6 +52,11 @@ record ObservedLog(SiteLog log, Consumer<Cut> cutHandler, Consumer<ClockCorrecti
     }
 
     @Override
+    public void saveUndatedRegistrationAndSync(Registration registration) {
+        log.saveUndatedRegistrationAndSync(registration);
+    }
+
+    @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
         Cut cut = log.sealCut(rankingId, windowStartMs);
         cutHandler.accept(cut);

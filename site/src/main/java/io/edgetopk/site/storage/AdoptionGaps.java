@@ -22,6 +22,9 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
     /** The creation waits for a site that gets its catalog in time, whatever the wall clocks show. */
     static final long CATALOG_UPDATE_TOLERANCE_MS = Long.MAX_VALUE / 2;
 
+    /** The creation time is too high by an unknown amount, so no batch is known to precede the creation. */
+    static final long UNDATED_TOLERANCE_MS = Long.MIN_VALUE / 2;
+
     /** Returns the damage of each such window of {@code next}, by the number that its ranking will get. */
     Map<Integer, WindowDamage> findGaps(Registration next) {
         Map<Integer, WindowDamage> gapsByNumber = new LinkedHashMap<>();

@@ -255,6 +255,11 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public void saveUndatedRegistrationAndSync(Registration registration) {
+        saveRegistration(registration, AdoptionGaps.UNDATED_TOLERANCE_MS);
+    }
+
+    @Override
     public void saveClockCorrection(ClockCorrection received) {
         checkNoUnwrittenBatch();
         ClockCorrection correction = recoveredTimes.extendCorrection(received);

@@ -62,6 +62,16 @@ final class AdoptionGapsTest {
         assertThat(listIncompletePeriods()).isEqualTo(List.of(0, 1).subList(0, expectedCount));
     }
 
+    @ParameterizedTest
+    @CsvSource({"-30000, 1", "-120000, 0"})
+    void marksThePeriodOfAnEarlierBatchIfTheCreationTimeMayBeTooHigh(long delayMs, int expectedCount) {
+        fixture.commitAt(CREATED_AT_MS + delayMs, List.of("a"));
+
+        fixture.store.saveUndatedRegistrationAndSync(createRegistration());
+
+        assertThat(listIncompletePeriods()).hasSize(expectedCount);
+    }
+
     @Test
     void marksThePeriodOfABatchThatWaitsForAMirror() {
         EventBatch batch = StoreFixture.createBatch(List.of("a"));
