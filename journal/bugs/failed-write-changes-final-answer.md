@@ -1,4 +1,4 @@
-# A failed write of the history changed a final answer
+# A failed write of the history changed a final answer (partly open)
 
 **Found by** a model testing the cluster under faults.
 
@@ -11,8 +11,17 @@
 **A gap in it,** found by a model testing the fix: with every history volume full, a follower restarted from a snapshot with a later proof, and stored that before any peer had one to copy.
 Now only the leader writes late, and after copying its peers' files. A follower that has not stored the first proof copies the leader's answer when the period ends.
 
-**What remains,** by reading: two late writes can differ if a leader that has started from such a snapshot cannot reach the only replica that has stored the answer, or the other way round. Closing that needs the answer in the replicated state.
+**A second gap,** found by a model reading the code: two late writes could differ if a leader could not reach the only replica that had stored the answer, or had copied its peers' files before
+an earlier leader's late write. A late write now needs the answer in the copied files, or the files of every member, and a new leader copies them again.
 
-**Cost.** That period gives 503 while the replica cannot write.
+**A third gap,** found by a model testing the fix, and shown on real processes: after the only replica with the answer was killed, its followers were a majority, and took their copy as complete. They answered 404, or
+`final: false` with no awaited site, which means for good. A closed period without a stored answer now gives 503 until the replica has merged every member's files. Remembering the failed write instead would not survive a restart.
 
-**Tests.** `PeriodCloserTest.sitesKeepThePeriodUntilItsFinalAnswerIsDurable`, `followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders`, `HistoryApiTest.finalAnswerIsServedOnlyOnceItIsStored`.
+**What remains,** by reading: no replica can write the first proof, a leader restarts from a later snapshot and writes late, and a follower then replays the first proof from its log. It cannot tell that write from a timely one.
+Closing that needs the answer in the replicated state, which changes the snapshot's format and was not attempted. `?at=` gives the previous sample, or 404, for a minute that only an unreachable replica could store: minutes without a sample are normal.
+
+**Cost.** That period gives 503 while the replica cannot write. If no reachable replica has stored it, it and the later periods wait until every replica is reachable or removed. A closed period that has no answer
+anywhere gives 503 on a replica that has not reached every other since its start.
+
+**Tests.** `PeriodCloserTest.sitesKeepThePeriodUntilItsFinalAnswerIsDurable`, `followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders`, `newLeaderCopiesTheHistoryAgainBeforeItWritesLate`,
+`HistoryApiTest.finalAnswerIsServedOnlyOnceItIsStored`, `AbsentReplicaHistoryTest`. `KnownSecondFinalAnswerTest` shows what remains.

@@ -257,6 +257,11 @@ public final class CoordinatorServer implements Closeable {
         public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
             return new PeriodHistory(answerHistory).addAnswer(ranking, answer);
         }
+
+        @Override
+        public CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+            return new PeriodHistory(answerHistory).addLateAnswer(ranking, answer);
+        }
     }
 
     private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {

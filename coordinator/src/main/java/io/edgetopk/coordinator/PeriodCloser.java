@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,9 @@ final class PeriodCloser {
 
         /** Completes once the answer is durable. */
         CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer);
+
+        /** Does the same for a final answer, but fails while an unreachable replica may have stored another one. */
+        CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer);
     }
 
     /** What this replica has done for one due period. */
@@ -88,12 +92,16 @@ final class PeriodCloser {
     private Map<Integer, Attempt> attempts = new HashMap<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
 
+    /** The term of the latest state, if this replica led when it applied it. */
+    private OptionalLong leaderTerm = OptionalLong.empty();
+
     PeriodCloser(Environment environment, Duration historyRetention) {
         this.retentionMs = historyRetention.toMillis();
         this.environment = environment;
     }
 
     void handleNewState(AppliedState previous, AppliedState current, long monotonicMs) {
+        updateLeaderTerm(current);
         Map<Integer, Attempt> nextAttempts = new HashMap<>();
         SortedMap<String, Window.Closing> changes = new TreeMap<>();
         for (PublishedRanking ranking : current.rankings().values()) {
@@ -123,6 +131,15 @@ final class PeriodCloser {
                 && environment.isLeader()
                 && proposal.isDone()) {
             proposal = environment.proposeCommand(Commands.setClosings(current.catalogVersion(), changes));
+        }
+    }
+
+    /** An earlier leader may have written late since this replica's last copy. */
+    private void updateLeaderTerm(AppliedState state) {
+        OptionalLong previousTerm = leaderTerm;
+        leaderTerm = environment.isLeader() ? OptionalLong.of(state.expiry().term()) : OptionalLong.empty();
+        if (!leaderTerm.equals(previousTerm) && attempts.values().stream().anyMatch(Attempt::needsCopy)) {
+            environment.requestHistoryCopy();
         }
     }
 
@@ -174,8 +191,10 @@ final class PeriodCloser {
             // A snapshot can have a later proof than the peers', so only the leader writes late, and after copying
             // theirs.
             attempt.finalWrite = attempt.finalAnswer
-                    .filter(unused -> isFirstProof || (environment.isLeader() && environment.isHistoryCopied(ranking)))
-                    .map(answer -> environment.storeAnswer(ranking, answer));
+                    .filter(unused -> isFirstProof || (leaderTerm.isPresent() && environment.isHistoryCopied(ranking)))
+                    .map(answer -> isFirstProof
+                            ? environment.storeAnswer(ranking, answer)
+                            : environment.storeLateAnswer(ranking, answer));
         }
         if (state.clock().findTimeMs().isEmpty()) {
             return Optional.empty();

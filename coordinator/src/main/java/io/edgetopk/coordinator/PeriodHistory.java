@@ -34,16 +34,38 @@ final class PeriodHistory {
         return history.addAnswer(ranking.getPeriodDirectory(), timeMs, answer::answer);
     }
 
+    /** Stores a final answer unless a peer has another one, or may have. Completes once either is durable. */
+    CompletableFuture<Void> addLateAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+        long timeMs = getStorageTime(answer.periodEnd(), true).toEpochMilli();
+        return history.addLateAnswer(ranking.getPeriodDirectory(), timeMs, answer.answer());
+    }
+
     /** Returns the period's stored answer, or else what is proved of it now, or else its last current view. */
     CompletableFuture<Optional<PeriodAnswer>> findAnswer(
             AppliedState state, PublishedRanking ranking, Window window, long timeMs) {
         Instant start = Instant.ofEpochMilli(window.getPaneStartMs(timeMs));
         Instant end = Instant.ofEpochMilli(window.getPaneEndMs(timeMs));
-        CompletableFuture<Optional<PeriodAnswer>> stored =
-                history.awaitWrites().thenCompose(ignored -> findStoredAnswer(ranking, start, end, true));
-        return findFirst(
-                findFirst(stored, () -> findStoredAnswer(ranking, start, end, false)),
-                () -> findUnstoredAnswer(state, ranking, start, end));
+        return history.awaitWrites().thenCompose(ignored -> {
+            // Evaluated before the files are read, because a copy can complete in between.
+            boolean mayBeOnAbsentMember = isAnswerExpected(state, ranking, end)
+                    && !history.isCopiedFromAllMembers(ranking.getPeriodDirectory());
+            return findFirst(
+                    findFirst(
+                            findStoredAnswer(ranking, start, end, true),
+                            () -> findStoredAnswer(ranking, start, end, false)),
+                    () -> mayBeOnAbsentMember
+                            ? Futures.failAsUnavailable(AnswerHistory.ABSENT_MEMBER_REASON)
+                            : findUnstoredAnswer(state, ranking, start, end));
+        });
+    }
+
+    /** Returns true if the period that ends at {@code end} has been closed, and is within the retention. */
+    private boolean isAnswerExpected(AppliedState state, PublishedRanking ranking, Instant end) {
+        ClosingPeriod closing = state.closings().get(ranking.name());
+        long endMs = end.toEpochMilli();
+        return closing != null
+                && endMs <= closing.window().startMs()
+                && endMs > Math.max(ranking.view().createdAtMs(), history.getOldestTimeMs());
     }
 
     private CompletableFuture<Optional<PeriodAnswer>> findStoredAnswer(

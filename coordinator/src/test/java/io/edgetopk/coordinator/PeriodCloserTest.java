@@ -42,6 +42,7 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private boolean isHistoryCopied = true;
     private boolean isLeader = true;
     private int copyRequestCount;
+    private int lateWriteCount;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -110,6 +111,23 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         states.closing = createClosing(HOUR_MS, false);
         applyEntry(GRACE_END_MS + 2000);
         assertThat(copyRequestCount).isOne();
+    }
+
+    @Test
+    void newLeaderCopiesTheHistoryAgainBeforeItWritesLate() {
+        isLeader = false;
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("the disk is full"));
+        applyEntry(GRACE_END_MS);
+        assertThat(lateWriteCount).isZero();
+
+        isLeader = true;
+        applyEntry(GRACE_END_MS + 1000);
+        applyEntry(GRACE_END_MS + 2000);
+
+        assertThat(copyRequestCount).isOne();
+        assertThat(lateWriteCount).isEqualTo(2);
     }
 
     @Test
@@ -359,6 +377,12 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     public CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer) {
         stored.add(answer);
         return write;
+    }
+
+    @Override
+    public CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+        lateWriteCount++;
+        return storeAnswer(ranking, answer);
     }
 
     private void applyEntry(long elapsedMs) {

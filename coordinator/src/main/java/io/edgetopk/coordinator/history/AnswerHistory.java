@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * answers a query. A ranking is named here by its directory, which differs for each creation of a name.
  */
 public final class AnswerHistory implements AutoCloseable {
+    public static final String ABSENT_MEMBER_REASON =
+            "a replica that is unreachable may have the only copy of the answer";
+
     /** Bounds how long queries are refused after a start, beyond the copying itself. */
     private static final long MAINTENANCE_INTERVAL_MS = 200;
 
@@ -94,10 +97,28 @@ public final class AnswerHistory implements AutoCloseable {
 
     /** Stores an answer in the background, and completes once it is durable. A time that has an answer keeps it. */
     public CompletableFuture<Void> addAnswer(String ranking, long timeMs, Supplier<TopK> answer) {
+        return submitWrite(ranking, timeMs, answer::get);
+    }
+
+    /**
+     * Like {@link #addAnswer}, for an answer that can differ from the one that a peer has at {@code timeMs}. If that time has none
+     * here, it fails unless the files of every member have been merged.
+     */
+    public CompletableFuture<Void> addLateAnswer(String ranking, long timeMs, TopK answer) {
+        return submitWrite(ranking, timeMs, () -> {
+            if (!isCopiedFromAllMembers(ranking)
+                    && files.findAnswer(ranking, timeMs, timeMs).isEmpty()) {
+                throw new UnavailableException(ABSENT_MEMBER_REASON);
+            }
+            return answer;
+        });
+    }
+
+    private CompletableFuture<Void> submitWrite(String ranking, long timeMs, FileTask<TopK> answer) {
         var result = new CompletableFuture<Void>();
         writeThread.execute(() -> {
             try {
-                files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.get())));
+                files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.run())));
                 result.complete(null);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot store an answer of {}: {}", ranking, e.toString());
@@ -128,6 +149,11 @@ public final class AnswerHistory implements AutoCloseable {
         return progress.isComplete(ranking);
     }
 
+    /** Returns whether those peers were all other members. An answer is on one replica alone if the others' writes failed. */
+    public boolean isCopiedFromAllMembers(String ranking) {
+        return progress.hasAllMembers(ranking);
+    }
+
     /** Returns the reachable peers whose stored answers this replica has. */
     public Set<String> getSourceIds() {
         return progress.getSourceIds();
@@ -150,7 +176,7 @@ public final class AnswerHistory implements AutoCloseable {
     }
 
     /** Returns the start of the retention, which is negative while the time is unknown. */
-    long getOldestTimeMs() {
+    public long getOldestTimeMs() {
         Catalog current = catalog;
         return Math.min(current == null ? 0 : current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
     }
@@ -246,8 +272,9 @@ public final class AnswerHistory implements AutoCloseable {
             }
         }
         // New replicas can be a majority by themselves, so a member that has only missed a probe must be awaited.
-        boolean isMajority = isReachabilityKnown && 2 * (mergedIds.size() + 1) > replica.countMembers();
-        pass.recordAttempt(ranking, mergedIds, isMajority, mergedIds.containsAll(reachableIds));
+        int memberCount = replica.countMembers();
+        boolean isMajority = isReachabilityKnown && 2 * (mergedIds.size() + 1) > memberCount;
+        pass.recordAttempt(ranking, mergedIds, isMajority, mergedIds.containsAll(reachableIds), memberCount);
     }
 
     private void logFailure(String operation, Exception cause) {

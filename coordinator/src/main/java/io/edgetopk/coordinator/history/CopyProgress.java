@@ -13,9 +13,10 @@ final class CopyProgress {
      * @param mergedIds the peers that were merged, and have been reachable since
      * @param hasMajority whether those have ever been a majority together with this replica
      * @param isComplete whether they have then also included every reachable peer
+     * @param hasAllMembers whether they have then also included every other member
      */
-    private record Ranking(Set<String> mergedIds, boolean hasMajority, boolean isComplete) {
-        static final Ranking NONE = new Ranking(Set.of(), false, false);
+    private record Ranking(Set<String> mergedIds, boolean hasMajority, boolean isComplete, boolean hasAllMembers) {
+        static final Ranking NONE = new Ranking(Set.of(), false, false, false);
     }
 
     private final Map<String, Ranking> rankings = new ConcurrentHashMap<>();
@@ -29,6 +30,10 @@ final class CopyProgress {
         return getRanking(ranking).isComplete();
     }
 
+    boolean hasAllMembers(String ranking) {
+        return getRanking(ranking).hasAllMembers();
+    }
+
     boolean hasMajority(String ranking) {
         return getRanking(ranking).hasMajority();
     }
@@ -39,11 +44,14 @@ final class CopyProgress {
     }
 
     /** Takes the result of an attempt to merge one ranking from each reachable peer. */
-    void recordAttempt(String ranking, Set<String> mergedIds, boolean isMajority, boolean hasAllReachable) {
+    void recordAttempt(
+            String ranking, Set<String> mergedIds, boolean isMajority, boolean hasAllReachable, int memberCount) {
         Ranking previous = getRanking(ranking);
         boolean hasMajority = previous.hasMajority() || isMajority;
         boolean isComplete = previous.isComplete() || (isMajority && hasAllReachable);
-        rankings.put(ranking, new Ranking(mergedIds, hasMajority, isComplete));
+        boolean hasAllMembers =
+                previous.hasAllMembers() || (isMajority && hasAllReachable && mergedIds.size() + 1 >= memberCount);
+        rankings.put(ranking, new Ranking(mergedIds, hasMajority, isComplete, hasAllMembers));
     }
 
     /** Call it after an attempt for each of {@code allRankings}. */
