@@ -26,7 +26,7 @@
   over 1.5 s on a slow link can make the first window `degraded`.
 - **A leader that is ahead** hid a gap of that length, as a model found by reading. On real processes, with 30 s or 6 s, a `live` final answer lacked a partitioned site's 1,000 events.
   A late site now marks up to its last batch, whatever its time, if the leader is ahead, was at their last comparison, or has dated the ranking in the future. A delay cannot cause any of these.
-  The cost: such a site can be stale in the first window without a missing event.
+  The cost: such a site can be stale in the first window without a missing event. The simulator accepts that flag only after such a difference of the clocks, for a site with a batch in the window from before its adoption.
 - **Rejected:** dating the creation by the sites' median clock. One wrong site could then date a ranking, and its first period, in 1970.
 - **Still open:** the leader's clock is ahead only while the site is away, or the site restarts; the site returns after that lead has passed; and it has no batch from after it. It then has the same
   log, catalog and clocks as a site whose batches preceded the creation. `operator/corrected-leader-clock-hides-adoption-gap` is expected to fail.

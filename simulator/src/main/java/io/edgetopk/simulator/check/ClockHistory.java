@@ -162,6 +162,14 @@ public final class ClockHistory {
                 && (mayDisagree(siteId) || hasMistimedEvents || startsAheadAt(epochMs, window, windowStartMs));
     }
 
+    /** Returns whether a coordinator's clock may have led the times of the site's events, which are from its own clock or a schedule. */
+    boolean mayLeaderHaveBeenAhead(String siteId) {
+        SiteClock clock = getClock(siteId);
+        long minErrorMs =
+                Math.min(clock.pastErrorsMs.first(), pastCoordinatorErrorsMs.first() - clock.maxResumeDelayMs);
+        return pastCoordinatorErrorsMs.last() - minErrorMs > TOLERANCE_MS - MAX_DRIFT_MS;
+    }
+
     /** Returns the earliest start of {@code window} that the site's current stale flag can refer to. */
     long getEarliestStartMs(String siteId, Window window) {
         return window.getStartMs(getTrueEpochMs() - getMaxHiddenErrorMs(siteId) - 2 * TOLERANCE_MS);

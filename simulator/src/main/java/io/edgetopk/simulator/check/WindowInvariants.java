@@ -43,13 +43,16 @@ record WindowInvariants(
                 || listCountedLogs(answer, site).stream().anyMatch(log -> hasAdoptionGap(site, log));
     }
 
-    /** Returns whether the window at {@code site} omits a batch that {@code log} saved over 2 s after the creation. */
+    /**
+     * Returns whether the window at {@code site} omits a batch that {@code log} saved over 2 s after the creation, or at any time if
+     * the creation time may be from a clock that was ahead of that site's.
+     */
     private boolean hasAdoptionGap(Answer.Site site, Answer.Site log) {
         long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
                 .getMaxBatchTimeMsBefore(log.first(), log.watermark());
         return !definition.window().isAllTime()
                 && createdAtMs != RankingCatalog.UNKNOWN_TIME
-                && timeMs > createdAtMs + FRESHNESS_BOUND_MS
+                && (timeMs > createdAtMs + FRESHNESS_BOUND_MS || clocks.mayLeaderHaveBeenAhead(log.id()))
                 && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), definition.window());
     }
 
