@@ -51,6 +51,7 @@ final class AdminApi {
     private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
     private final Function<String, CompletableFuture<Boolean>> adoption;
+    private final RankingChangeQueue rankingChanges = new RankingChangeQueue();
 
     /** {@code adoption} completes with true once the named ranking is adopted, or with false once it does not exist. */
     AdminApi(
@@ -115,10 +116,13 @@ final class AdminApi {
         String name = checkRankingName(request);
         Map<String, Object> fields = parseFields(request);
         RankingDefinition requested = parseDefinition(fields);
-        return runOperation(
-                        request,
-                        () -> submitDefinition(name, requested, OmittedSettings.fromFields(fields)),
-                        "defined ranking " + name)
+        return rankingChanges.submitChange(
+                () -> defineRanking(request, name, requested, OmittedSettings.fromFields(fields)));
+    }
+
+    private CompletableFuture<Response> defineRanking(
+            Request request, String name, RankingDefinition requested, OmittedSettings omitted) {
+        return runOperation(request, () -> submitDefinition(name, requested, omitted), "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
                 .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)

@@ -23,8 +23,15 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +84,33 @@ class AdminApiTest {
 
             assertThat(cluster.sendGet("c1", "/v1/rankings").body())
                     .contains("\"k\":50,\"exact_counts\":true", "\"grace\":\"30m\"");
+        }
+    }
+
+    @Test
+    void concurrentCreationsAwaitTheAdoptionOfEarlierOnes(@TempDir Path directory) throws Exception {
+        var states = new StateSequence();
+        states.applyEntry(0);
+        var pendingCount = new AtomicInteger();
+        var maxPendingCount = new AtomicInteger();
+        ExecutorService clients = Executors.newCachedThreadPool();
+        try (var cluster = new TestCoordinators(directory, "c1");
+                var loops = new EventLoops("test", 1)) {
+            cluster.sendPost("c1", "/v1/admin/init", "");
+            InetSocketAddress address = startApi(cluster, loops, new Router(), states, unused -> {
+                maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
+                return CompletableFuture.supplyAsync(
+                        () -> pendingCount.decrementAndGet() >= 0,
+                        CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, clients));
+            });
+
+            clients.invokeAll(IntStream.range(0, 12)
+                    .<Callable<Object>>mapToObj(index -> () -> sendPut(address, "r" + index, "{}"))
+                    .toList());
+
+            assertThat(maxPendingCount.get()).isBetween(1, RankingChangeQueue.MAX_RUNNING_COUNT);
+        } finally {
+            clients.shutdownNow();
         }
     }
 
@@ -153,8 +187,17 @@ class AdminApiTest {
 
     static InetSocketAddress startApi(TestCoordinators cluster, EventLoops loops, Router router, StateSequence states)
             throws IOException {
-        new AdminApi(cluster.getReplica("c1"), () -> states.current, unused -> CompletableFuture.completedFuture(true))
-                .addRoutes(router);
+        return startApi(cluster, loops, router, states, unused -> CompletableFuture.completedFuture(true));
+    }
+
+    private static InetSocketAddress startApi(
+            TestCoordinators cluster,
+            EventLoops loops,
+            Router router,
+            StateSequence states,
+            Function<String, CompletableFuture<Boolean>> adoption)
+            throws IOException {
+        new AdminApi(cluster.getReplica("c1"), () -> states.current, adoption).addRoutes(router);
         var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));
         return HttpServer.start(loops, settings, router, new Metrics()).getAddress();
     }

@@ -1,0 +1,18 @@
+# Rankings that were created at once omitted later events
+
+**Found by** a model testing the cluster's core.
+
+**Symptom.** 63 daily rankings were created at once, with healthy sites at 256 kbit/s. 24 of them omitted events that were acknowledged after every reply, and were `degraded`. With 32, none did.
+
+**Cause.** Each change sends the whole catalog to every site. Those updates filled the links for 14 s. The sites seemed unreachable, so the creations returned without them.
+
+**Fix.** A replica runs four creations or changes at a time, each until its reply, and queues the others (`RankingChangeQueue`). A queued command whose client has left is dropped, like any other.
+The case then counted every event in three runs at 256 kbit/s, and in one at 64.
+
+**Rejected.** Merging the updates of a session at the leader. The site's test for a timely update assumes that it is sent at the commit, and the planners that each session has every ranking.
+
+**Cost.** Those 63 creations take 19 s, and took 6 s. While a site is unreachable, every four windows take 5 s, so a client's timeout can end a command that is still queued.
+
+**Not bounded.** Deletions, which wait for no site. Each replica has its own queue.
+
+**Tests.** `AdminApiTest.concurrentCreationsAwaitTheAdoptionOfEarlierOnes`, `RankingChangeQueueTest`.
