@@ -3,16 +3,17 @@
 **Found by** a model testing the cluster's core.
 
 **Symptom.** 63 daily rankings were created at once, with healthy sites at 256 kbit/s. 24 of them omitted events that were acknowledged after every reply, and were `degraded`. With 32, none did.
+Of 40 rankings over all time that were created at once beside 20 daily ones, 26 omitted such events as `live`.
 
-**Cause.** Each change sends the whole catalog to every site. Those updates filled the links for 14 s. The sites seemed unreachable, so the creations returned without them.
+**Cause.** Each change sends the whole catalog to every site. Those updates filled the links for 14 s. With over 127 frames queued, the leader expanded the 7 bits of a site's acknowledgement
+wrongly, and rejected its datagrams like forged ones. The sites seemed unreachable, so the creations returned without them.
 
 **Fix.** A replica runs four creations or changes at a time, each until its reply, and queues the others (`RankingChangeQueue`). A queued command whose client has left is dropped, like any other.
 The case then counted every event in three runs at 256 kbit/s, and in one at 64.
+Deletions and other replicas' commands can still queue that many frames, so a link that has them also tries the expansion from the previous acknowledgement. No format changes.
 
 **Rejected.** Merging the updates of a session at the leader. The site's test for a timely update assumes that it is sent at the commit, and the planners that each session has every ranking.
 
 **Cost.** Those 63 creations take 19 s, and took 6 s. While a site is unreachable, every four windows take 5 s, so a client's timeout can end a command that is still queued.
 
-**Not bounded.** Deletions, which wait for no site. Each replica has its own queue.
-
-**Tests.** `AdminApiTest.concurrentCreationsAwaitTheAdoptionOfEarlierOnes`, `RankingChangeQueueTest`.
+**Tests.** `AdminApiTest.concurrentCreationsAwaitTheAdoptionOfEarlierOnes`, `RankingChangeQueueTest`, `LinkEndTest.reportsArriveWhileMoreFramesAreQueuedForTheSiteThanAnAcknowledgementCanCount`.

@@ -43,7 +43,7 @@ public final class DatagramCodec {
     private static final List<Kind> KINDS = List.of(Kind.DATA, Kind.REQUEST, Kind.RESPONSE, Kind.CLOSE);
     private static final int NONCE_BYTES = 12;
     private static final int FRAME_COUNTER_BITS = 7;
-    private static final int FRAME_COUNTER_MASK = (1 << FRAME_COUNTER_BITS) - 1;
+    static final int FRAME_COUNTER_MASK = (1 << FRAME_COUNTER_BITS) - 1;
     private static final int REPLAY_WINDOW = Integer.SIZE;
 
     private final short connectionId;

@@ -139,6 +139,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         }
         long highestReceived = codec.getHighestReceived();
         Packet packet = codec.decode(datagram, frames.getSentCount(), frames.getReceivedCount());
+        long maxNearAcknowledgement = frames.getAcknowledgedCount() + DatagramCodec.FRAME_COUNTER_MASK;
+        if (packet == null && maxNearAcknowledgement < frames.getSentCount()) {
+            // With so many frames queued on TLS, the acknowledgement can be nearer to the previous one than to the sent
+            // count.
+            packet = codec.decode(datagram, maxNearAcknowledgement, frames.getReceivedCount());
+        }
         if (packet == null) {
             return Receipt.REJECTED;
         }

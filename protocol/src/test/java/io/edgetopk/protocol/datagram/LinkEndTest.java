@@ -39,6 +39,16 @@ final class LinkEndTest {
     }
 
     @Test
+    void reportsArriveWhileMoreFramesAreQueuedForTheSiteThanAnAcknowledgementCanCount() {
+        link.coordinator.streamDelayMs = () -> 3 * LinkPair.TICK_MS;
+        for (int index = 0; index < 200; index++) {
+            link.coordinator.send(new byte[DatagramCodec.MAX_FRAME_BYTES], Delivery.ROUTINE);
+        }
+
+        assertThat(link.runTicks(2)).isEqualTo(ONE_WAY_MS);
+    }
+
+    @Test
     void repairsLostReportInOneRoundTripAndKeepsUsingDatagrams() {
         link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() == 1 ? List.of() : List.of(ONE_WAY_MS);
         assertThat(link.runTicks(1)).isEqualTo(REPAIR_MS);
