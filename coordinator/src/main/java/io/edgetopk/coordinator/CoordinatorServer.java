@@ -9,6 +9,7 @@ import io.edgetopk.coordinator.history.SiteBackupDriver;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.MonotonicClock;
 import io.edgetopk.coordinator.replication.RaftReplica;
+import io.edgetopk.coordinator.replication.ReplicaReport;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
@@ -179,7 +180,8 @@ public final class CoordinatorServer implements Closeable {
                 recentStates.getLatest().statistics(),
                 answerHistory.getSourceIds(),
                 ReplicaDetails.LOCAL_ZONE_DATABASE,
-                reportGate.isClosed()));
+                reportGate.isClosed(),
+                siteBackup.getRestoredCount()));
     }
 
     private Optional<SiteBackupDriver.Cluster> findBackupCluster() {
@@ -187,11 +189,16 @@ public final class CoordinatorServer implements Closeable {
         Map<Integer, String> directories = state.rankings().values().stream()
                 .filter(ranking -> state.closings().containsKey(ranking.name()))
                 .collect(Collectors.toMap(ranking -> ranking.view().id(), PublishedRanking::getPeriodDirectory));
+        Map<String, Long> restoredCounts = replica.getPeerReports().values().stream()
+                .collect(Collectors.toMap(
+                        ReplicaReport::id,
+                        report -> ReplicaDetails.fromReport(report).restoredAnswerCount()));
         return Optional.ofNullable(state.clusterId())
                 .map(id -> new SiteBackupDriver.Cluster(
                         Long.parseUnsignedLong(id, 16),
                         directories,
-                        replica.getLeadership().isSelf()));
+                        replica.getLeadership().isSelf(),
+                        restoredCounts));
     }
 
     /** Returns the leader's site listener, if another replica leads. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param historySources the peers whose stored answers it has; null from release 0.3
  * @param zoneDatabase the version of its JDK's time zone database; null from release 0.3
  * @param awaitsSites whether its {@link SiteReportGate} is closed; false from release 0.3
+ * @param restoredAnswerCount the final answers that its process has read from sites; 0 from release 0.3
  */
 record ReplicaDetails(
         String siteAddress,
@@ -27,7 +28,8 @@ record ReplicaDetails(
         Statistics statistics,
         @Nullable Set<String> historySources,
         @Nullable String zoneDatabase,
-        boolean awaitsSites) {
+        boolean awaitsSites,
+        long restoredAnswerCount) {
     static final String LOCAL_ZONE_DATABASE =
             ZoneRulesProvider.getVersions("Etc/UTC").lastKey();
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.HourFiles;
+import io.edgetopk.coordinator.history.SiteBackupDriver;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -17,8 +19,10 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,6 +83,31 @@ class HistoryCopyTest {
             Files.delete(unreadableFile);
             awaitReadiness(cluster, "c3");
             assertThat(readStoredRanking("c3")).contains(expected.ranking());
+        }
+    }
+
+    @Test
+    void answerThatAPeerRestoresFromASiteIsCopiedAfterTheFirstMerge() throws Exception {
+        var restoredCount = new AtomicLong();
+        var pollCount = new AtomicLong();
+        try (var cluster = new TestCoordinators(directory, "c1", "c2")) {
+            TopK expected = initializeCluster(cluster);
+            try (var history = new AnswerHistory(
+                            directory.resolve("other/history"), Duration.ofDays(1), cluster.getReplica("c1"));
+                    var backup = new SiteBackupDriver(history, () -> {
+                        pollCount.incrementAndGet();
+                        return Optional.of(new SiteBackupDriver.Cluster(
+                                1, Map.of(0, DIRECTORY_NAME), false, Map.of("c2", restoredCount.get())));
+                    })) {
+                history.setRankings(Set.of(DIRECTORY_NAME), true, 0, 4);
+                backup.start();
+                await().atMost(TIMEOUT).until(() -> history.isCopied(DIRECTORY_NAME) && pollCount.get() > 4);
+
+                storeAnswer("c2", expected);
+                restoredCount.incrementAndGet();
+
+                await().atMost(TIMEOUT).until(() -> readStoredRanking("other").equals(Optional.of(expected.ranking())));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -66,6 +68,9 @@ public final class AnswerHistory implements AutoCloseable {
 
     /** A gap replaces the instance. */
     private volatile CopyProgress progress = new CopyProgress();
+
+    /** The rankings of which a merged peer may have new answers. */
+    private final Set<String> outdatedRankings = ConcurrentHashMap.newKeySet();
 
     private volatile boolean isFirstCopyDone;
     private long lastExpiryHour;
@@ -137,6 +142,11 @@ public final class AnswerHistory implements AutoCloseable {
     /** Reports that this replica has skipped log entries. */
     public void markIncomplete() {
         progress = new CopyProgress();
+    }
+
+    /** Merges the peers' files of {@code rankings} once more, while queries continue. */
+    void requestMerge(Collection<String> rankings) {
+        outdatedRankings.addAll(rankings);
     }
 
     /** Returns why this replica cannot stand in for another yet: its disk may have been empty at its start. */
@@ -260,10 +270,11 @@ public final class AnswerHistory implements AutoCloseable {
     private void mergePeerFiles(CopyProgress pass, String ranking, long oldestMs) throws InterruptedException {
         Set<String> reachableIds = replica.getPeerReports().keySet();
         boolean isReachabilityKnown = replica.isReachabilityKnown(reachableIds);
+        boolean isOutdated = outdatedRankings.remove(ranking);
         var mergedIds = new TreeSet<String>();
         for (String peerId : reachableIds) {
             try {
-                if (!pass.getMergedIds(ranking).contains(peerId)) {
+                if (isOutdated || !pass.getMergedIds(ranking).contains(peerId)) {
                     transfer.mergePeerFiles(peerId, ranking, oldestMs);
                 }
                 mergedIds.add(peerId);

@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,7 @@ final class SiteBackup {
     private final Map<Long, BackupPeer> peers = new HashMap<>();
 
     private Map<Integer, String> directories = Map.of();
+    private final AtomicLong restoredCount = new AtomicLong();
 
     SiteBackup(HourFiles files, FrameSender sender) {
         this.files = files;
@@ -72,6 +74,11 @@ final class SiteBackup {
                 peer.handleFailure(nowMs);
             }
         }
+    }
+
+    /** Returns how many answers it has read from sites. Any thread may call it. */
+    long getRestoredCount() {
+        return restoredCount.get();
     }
 
     void removeLink(long linkId) {
@@ -178,6 +185,7 @@ final class SiteBackup {
                 throw new IOException("it has the times " + answers.keySet());
             }
             files.addAnswers(directory, answers);
+            restoredCount.incrementAndGet();
             LOG.info(
                     "Restored the answer of {} with timeMs={} from site {}", directory, download.timeMs(), peer.siteId);
         } catch (IOException | RuntimeException e) {

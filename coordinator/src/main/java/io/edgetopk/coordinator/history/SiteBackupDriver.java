@@ -18,14 +18,20 @@ public final class SiteBackupDriver implements AutoCloseable {
     private static final long INTERVAL_MS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(SiteBackupDriver.class);
 
-    /** The applied state. {@code directories} are those of the calendar rankings' periods, by ranking id. */
-    public record Cluster(long id, Map<Integer, String> directories, boolean isLeader) {}
+    /**
+     * The applied state. {@code directories} are those of the calendar rankings' periods, by ranking id.
+     *
+     * @param peerRestoredCounts each reachable peer's {@link #getRestoredCount}, by its id
+     */
+    public record Cluster(
+            long id, Map<Integer, String> directories, boolean isLeader, Map<String, Long> peerRestoredCounts) {}
 
     private final AnswerHistory history;
     private final Supplier<Optional<Cluster>> cluster;
     private final SiteBackup backup;
     private final Map<Long, Link> links = new HashMap<>();
     private final ScheduledExecutorService thread = AnswerHistory.createPool("history-backup", 1);
+    private Map<String, Long> peerRestoredCounts = Map.of();
 
     public SiteBackupDriver(AnswerHistory history, Supplier<Optional<Cluster>> cluster) {
         this.history = history;
@@ -35,6 +41,11 @@ public final class SiteBackupDriver implements AutoCloseable {
 
     public void start() {
         var unused = thread.scheduleWithFixedDelay(this::runDueWork, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns how many answers this process has read from sites. */
+    public long getRestoredCount() {
+        return backup.getRestoredCount();
     }
 
     public void handleFrame(Link link, byte[] frame) {
@@ -59,10 +70,23 @@ public final class SiteBackupDriver implements AutoCloseable {
 
     private void runDueWork() {
         try {
-            cluster.get().ifPresent(current -> backup.runDueWork(createScope(current), MonotonicClock.getNowMs()));
+            cluster.get().ifPresent(current -> {
+                copyRestoredAnswers(current);
+                backup.runDueWork(createScope(current), MonotonicClock.getNowMs());
+            });
         } catch (RuntimeException e) {
             LOG.warn("Cannot copy the final answers to or from the sites, retrying", e);
         }
+    }
+
+    /** This replica may have no link to the sites from which a peer has read. */
+    private void copyRestoredAnswers(Cluster current) {
+        if (!peerRestoredCounts
+                .entrySet()
+                .containsAll(current.peerRestoredCounts().entrySet())) {
+            history.requestMerge(current.directories().values());
+        }
+        peerRestoredCounts = current.peerRestoredCounts();
     }
 
     /** The peers' files come first, because the links between replicas are faster. */
