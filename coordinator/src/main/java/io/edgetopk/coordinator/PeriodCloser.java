@@ -37,6 +37,12 @@ final class PeriodCloser {
     /** After a long outage, an overdue period still gets this long for its proof. */
     private static final long MIN_WAIT_MS = Duration.ofMinutes(1).toMillis();
 
+    /**
+     * Each proposal sends the whole catalog to every site, so the next waits this long for each other calendar ranking, and takes
+     * all changes that are due by then. A ranking's entries take about a third of it at 64 kbit/s.
+     */
+    private static final long PROPOSAL_INTERVAL_MS_PER_RANKING = 100;
+
     /** The effects on the rest of the server. No method may block. */
     interface Environment {
         boolean isLeader();
@@ -90,6 +96,7 @@ final class PeriodCloser {
     private final Environment environment;
     private final long retentionMs;
     private Map<Integer, Attempt> attempts = new HashMap<>();
+    private long nextProposalMs = Long.MIN_VALUE;
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
 
     /** The term of the latest state, if this replica led when it applied it. */
@@ -129,7 +136,10 @@ final class PeriodCloser {
                 && current.featureLevel() > 2
                 && current.isCatalogKnown()
                 && environment.isLeader()
-                && proposal.isDone()) {
+                && proposal.isDone()
+                && monotonicMs >= nextProposalMs) {
+            nextProposalMs = monotonicMs
+                    + PROPOSAL_INTERVAL_MS_PER_RANKING * (current.closings().size() - 1);
             proposal = environment.proposeCommand(Commands.setClosings(current.catalogVersion(), changes));
         }
     }

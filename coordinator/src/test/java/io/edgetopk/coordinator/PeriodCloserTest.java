@@ -58,6 +58,20 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     }
 
     @Test
+    void proposalsAreSpacedByTheNumberOfCalendarRankings() {
+        states.closing = createClosing(0, false);
+        states.otherClosingCount = 30;
+        applyEntry(GRACE_END_MS);
+        checkProposed(0, true);
+
+        applyEntry(GRACE_END_MS + 2999);
+        assertThat(commands).isEmpty();
+
+        applyEntry(GRACE_END_MS + 3000);
+        checkProposed(0, true);
+    }
+
+    @Test
     void sitesKeepThePeriodUntilItsFinalAnswerIsDurable() {
         states.closing = createClosing(0, true);
         states.closingSites = states.sites;

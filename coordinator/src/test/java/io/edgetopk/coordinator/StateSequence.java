@@ -34,6 +34,9 @@ final class StateSequence {
     long leaderErrorMs;
     Window.Closing closing;
 
+    /** The closing periods of further calendar rankings, which the state does not publish. */
+    int otherClosingCount;
+
     /** The sites of the closing period's proof. */
     List<Answer.Site> closingSites = List.of();
 
@@ -81,6 +84,9 @@ final class StateSequence {
                                     .filter(site -> site.state() == Answer.SiteState.RETIRED)
                                     .map(Answer.Site::id)
                                     .collect(Collectors.toSet())));
+        }
+        for (int index = 0; index < otherClosingCount; index++) {
+            closings.put("other" + index, closings.get("r"));
         }
         var stamp = new Stamp(term, elapsedMs, START_MS + elapsedMs + leaderErrorMs);
         previous = current;
