@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,12 @@ final class PeriodCloser {
     /** After a long outage, an overdue period still gets this long for its proof. */
     private static final long MIN_WAIT_MS = Duration.ofMinutes(1).toMillis();
 
+    /**
+     * Each proposal sends the whole catalog to every site, so the next waits this long for each other calendar ranking, and takes
+     * all changes that are due by then. A ranking's entries take about a third of it at 64 kbit/s.
+     */
+    private static final long PROPOSAL_INTERVAL_MS_PER_RANKING = 100;
+
     /** The effects on the rest of the server. No method may block. */
     interface Environment {
         boolean isLeader();
@@ -53,6 +60,9 @@ final class PeriodCloser {
 
         /** Completes once the answer is durable. */
         CompletableFuture<?> storeAnswer(PublishedRanking ranking, PeriodAnswer answer);
+
+        /** Does the same for a final answer, but fails while an unreachable replica may have stored another one. */
+        CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer);
     }
 
     /** What this replica has done for one due period. */
@@ -86,7 +96,11 @@ final class PeriodCloser {
     private final Environment environment;
     private final long retentionMs;
     private Map<Integer, Attempt> attempts = new HashMap<>();
+    private long nextProposalMs = Long.MIN_VALUE;
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+
+    /** The term of the latest state, if this replica led when it applied it. */
+    private OptionalLong leaderTerm = OptionalLong.empty();
 
     PeriodCloser(Environment environment, Duration historyRetention) {
         this.retentionMs = historyRetention.toMillis();
@@ -94,6 +108,7 @@ final class PeriodCloser {
     }
 
     void handleNewState(AppliedState previous, AppliedState current, long monotonicMs) {
+        updateLeaderTerm(current);
         Map<Integer, Attempt> nextAttempts = new HashMap<>();
         SortedMap<String, Window.Closing> changes = new TreeMap<>();
         for (PublishedRanking ranking : current.rankings().values()) {
@@ -121,8 +136,20 @@ final class PeriodCloser {
                 && current.featureLevel() > 2
                 && current.isCatalogKnown()
                 && environment.isLeader()
-                && proposal.isDone()) {
+                && proposal.isDone()
+                && monotonicMs >= nextProposalMs) {
+            nextProposalMs = monotonicMs
+                    + PROPOSAL_INTERVAL_MS_PER_RANKING * (current.closings().size() - 1);
             proposal = environment.proposeCommand(Commands.setClosings(current.catalogVersion(), changes));
+        }
+    }
+
+    /** An earlier leader may have written late since this replica's last copy. */
+    private void updateLeaderTerm(AppliedState state) {
+        OptionalLong previousTerm = leaderTerm;
+        leaderTerm = environment.isLeader() ? OptionalLong.of(state.expiry().term()) : OptionalLong.empty();
+        if (!leaderTerm.equals(previousTerm) && attempts.values().stream().anyMatch(Attempt::needsCopy)) {
+            environment.requestHistoryCopy();
         }
     }
 
@@ -174,8 +201,10 @@ final class PeriodCloser {
             // A snapshot can have a later proof than the peers', so only the leader writes late, and after copying
             // theirs.
             attempt.finalWrite = attempt.finalAnswer
-                    .filter(unused -> isFirstProof || (environment.isLeader() && environment.isHistoryCopied(ranking)))
-                    .map(answer -> environment.storeAnswer(ranking, answer));
+                    .filter(unused -> isFirstProof || (leaderTerm.isPresent() && environment.isHistoryCopied(ranking)))
+                    .map(answer -> isFirstProof
+                            ? environment.storeAnswer(ranking, answer)
+                            : environment.storeLateAnswer(ranking, answer));
         }
         if (state.clock().findTimeMs().isEmpty()) {
             return Optional.empty();

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeriodCloserTest implements PeriodCloser.Environment {
@@ -40,6 +42,7 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     private boolean isHistoryCopied = true;
     private boolean isLeader = true;
     private int copyRequestCount;
+    private int lateWriteCount;
     private CompletableFuture<Void> write = CompletableFuture.completedFuture(null);
 
     @Test
@@ -51,6 +54,20 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         assertThat(commands).isEmpty();
 
         applyEntry(GRACE_END_MS);
+        checkProposed(0, true);
+    }
+
+    @Test
+    void proposalsAreSpacedByTheNumberOfCalendarRankings() {
+        states.closing = createClosing(0, false);
+        states.otherClosingCount = 30;
+        applyEntry(GRACE_END_MS);
+        checkProposed(0, true);
+
+        applyEntry(GRACE_END_MS + 2999);
+        assertThat(commands).isEmpty();
+
+        applyEntry(GRACE_END_MS + 3000);
         checkProposed(0, true);
     }
 
@@ -108,6 +125,23 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         states.closing = createClosing(HOUR_MS, false);
         applyEntry(GRACE_END_MS + 2000);
         assertThat(copyRequestCount).isOne();
+    }
+
+    @Test
+    void newLeaderCopiesTheHistoryAgainBeforeItWritesLate() {
+        isLeader = false;
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("the disk is full"));
+        applyEntry(GRACE_END_MS);
+        assertThat(lateWriteCount).isZero();
+
+        isLeader = true;
+        applyEntry(GRACE_END_MS + 1000);
+        applyEntry(GRACE_END_MS + 2000);
+
+        assertThat(copyRequestCount).isOne();
+        assertThat(lateWriteCount).isEqualTo(2);
     }
 
     @Test
@@ -185,13 +219,40 @@ class PeriodCloserTest implements PeriodCloser.Environment {
 
         applyEntry(GRACE_END_MS + 1000);
 
-        assertThat(states.current
-                        .closings()
-                        .get("r")
-                        .findAnswer(states.current.rankings().get("r"))
-                        .orElseThrow()
-                        .awaitedSites())
-                .containsExactly("s2");
+        assertThat(getAwaitedSites()).containsExactly("s2");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ACTIVE", "RETIRED"})
+    void blockedProofYieldsAlthoughItCoversMoreSites(Answer.SiteState stateOfS4) {
+        states.closing = createClosing(0, true);
+        List<Answer.Site> reported = Stream.of("s1", "s2", "s3")
+                .map(id -> createSite(id, ACTIVE, START_MS))
+                .toList();
+        Answer.Site returnedOrMerged = createSite("s4", stateOfS4, START_MS);
+        states.sites =
+                Stream.concat(reported.stream(), Stream.of(returnedOrMerged)).toList();
+        states.mergedSites = stateOfS4 == RETIRED ? Map.of("s4", new ClosingPeriod.MergedSite("s1", 1)) : Map.of();
+        states.closingSites = reported;
+        states.reachableClosingSites = List.of(reported.get(0), returnedOrMerged);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(getAwaitedSites()).containsExactly("s2", "s3");
+    }
+
+    @Test
+    void blockedProofThatIsFinalDoesNotYield() {
+        states.closing = createClosing(0, true);
+        states.sites = List.of(createSite("s1", ACTIVE, START_MS), createSite("s2", ACTIVE, START_MS));
+        states.closingSites = states.sites;
+        states.reachableClosingSites = states.sites.subList(0, 1);
+        states.isProofBlocked = true;
+
+        applyEntry(GRACE_END_MS + 1000);
+
+        assertThat(stored).singleElement().matches(PeriodAnswer::isFinal);
     }
 
     @Test
@@ -332,9 +393,24 @@ class PeriodCloserTest implements PeriodCloser.Environment {
         return write;
     }
 
+    @Override
+    public CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer) {
+        lateWriteCount++;
+        return storeAnswer(ranking, answer);
+    }
+
     private void applyEntry(long elapsedMs) {
         states.applyEntry(elapsedMs);
         closer.handleNewState(states.previous, states.current, elapsedMs);
+    }
+
+    private List<String> getAwaitedSites() {
+        return states.current
+                .closings()
+                .get("r")
+                .findAnswer(states.current.rankings().get("r"))
+                .orElseThrow()
+                .awaitedSites();
     }
 
     private void checkProposed(long elapsedMs, boolean isDue) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -38,6 +40,9 @@ import org.slf4j.LoggerFactory;
  * answers a query. A ranking is named here by its directory, which differs for each creation of a name.
  */
 public final class AnswerHistory implements AutoCloseable {
+    public static final String ABSENT_MEMBER_REASON =
+            "a replica that is unreachable may have the only copy of the answer";
+
     /** Bounds how long queries are refused after a start, beyond the copying itself. */
     private static final long MAINTENANCE_INTERVAL_MS = 200;
 
@@ -63,6 +68,9 @@ public final class AnswerHistory implements AutoCloseable {
 
     /** A gap replaces the instance. */
     private volatile CopyProgress progress = new CopyProgress();
+
+    /** The rankings of which a merged peer may have new answers. */
+    private final Set<String> outdatedRankings = ConcurrentHashMap.newKeySet();
 
     private volatile boolean isFirstCopyDone;
     private long lastExpiryHour;
@@ -94,10 +102,28 @@ public final class AnswerHistory implements AutoCloseable {
 
     /** Stores an answer in the background, and completes once it is durable. A time that has an answer keeps it. */
     public CompletableFuture<Void> addAnswer(String ranking, long timeMs, Supplier<TopK> answer) {
+        return submitWrite(ranking, timeMs, answer::get);
+    }
+
+    /**
+     * Like {@link #addAnswer}, for an answer that can differ from the one that a peer has at {@code timeMs}. If that time has none
+     * here, it fails unless the files of every member have been merged.
+     */
+    public CompletableFuture<Void> addLateAnswer(String ranking, long timeMs, TopK answer) {
+        return submitWrite(ranking, timeMs, () -> {
+            if (!isCopiedFromAllMembers(ranking)
+                    && files.findAnswer(ranking, timeMs, timeMs).isEmpty()) {
+                throw new UnavailableException(ABSENT_MEMBER_REASON);
+            }
+            return answer;
+        });
+    }
+
+    private CompletableFuture<Void> submitWrite(String ranking, long timeMs, FileTask<TopK> answer) {
         var result = new CompletableFuture<Void>();
         writeThread.execute(() -> {
             try {
-                files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.get())));
+                files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.run())));
                 result.complete(null);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot store an answer of {}: {}", ranking, e.toString());
@@ -118,6 +144,11 @@ public final class AnswerHistory implements AutoCloseable {
         progress = new CopyProgress();
     }
 
+    /** Merges the peers' files of {@code rankings} once more, while queries continue. */
+    void requestMerge(Collection<String> rankings) {
+        outdatedRankings.addAll(rankings);
+    }
+
     /** Returns why this replica cannot stand in for another yet: its disk may have been empty at its start. */
     public Optional<String> findNotReadyReason() {
         return isFirstCopyDone || replica.countMembers() == 1 ? Optional.empty() : Optional.of(COPYING_REASON);
@@ -126,6 +157,11 @@ public final class AnswerHistory implements AutoCloseable {
     /** Returns whether the peers' files of {@code ranking} have been merged since this replica last skipped entries. */
     public boolean isCopied(String ranking) {
         return progress.isComplete(ranking);
+    }
+
+    /** Returns whether those peers were all other members. An answer is on one replica alone if the others' writes failed. */
+    public boolean isCopiedFromAllMembers(String ranking) {
+        return progress.hasAllMembers(ranking);
     }
 
     /** Returns the reachable peers whose stored answers this replica has. */
@@ -150,7 +186,7 @@ public final class AnswerHistory implements AutoCloseable {
     }
 
     /** Returns the start of the retention, which is negative while the time is unknown. */
-    long getOldestTimeMs() {
+    public long getOldestTimeMs() {
         Catalog current = catalog;
         return Math.min(current == null ? 0 : current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
     }
@@ -234,10 +270,11 @@ public final class AnswerHistory implements AutoCloseable {
     private void mergePeerFiles(CopyProgress pass, String ranking, long oldestMs) throws InterruptedException {
         Set<String> reachableIds = replica.getPeerReports().keySet();
         boolean isReachabilityKnown = replica.isReachabilityKnown(reachableIds);
+        boolean isOutdated = outdatedRankings.remove(ranking);
         var mergedIds = new TreeSet<String>();
         for (String peerId : reachableIds) {
             try {
-                if (!pass.getMergedIds(ranking).contains(peerId)) {
+                if (isOutdated || !pass.getMergedIds(ranking).contains(peerId)) {
                     transfer.mergePeerFiles(peerId, ranking, oldestMs);
                 }
                 mergedIds.add(peerId);
@@ -246,8 +283,9 @@ public final class AnswerHistory implements AutoCloseable {
             }
         }
         // New replicas can be a majority by themselves, so a member that has only missed a probe must be awaited.
-        boolean isMajority = isReachabilityKnown && 2 * (mergedIds.size() + 1) > replica.countMembers();
-        pass.recordAttempt(ranking, mergedIds, isMajority, mergedIds.containsAll(reachableIds));
+        int memberCount = replica.countMembers();
+        boolean isMajority = isReachabilityKnown && 2 * (mergedIds.size() + 1) > memberCount;
+        pass.recordAttempt(ranking, mergedIds, isMajority, mergedIds.containsAll(reachableIds), memberCount);
     }
 
     private void logFailure(String operation, Exception cause) {
