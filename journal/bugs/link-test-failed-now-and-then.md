@@ -7,6 +7,6 @@
 - **First fix:** the test suspends reading on the I/O thread, as a site does. Its assertions are unchanged, and 6 of 6 such runs passed.
 - **Second cause:** for port 0 the kernel chooses a port that is free for TCP, and another process may hold the UDP port of that number.
   The failed run had no log, so this is inferred; holding many UDP ports gave the same failure.
-- **Second fix:** a coordinator on port 0 tries up to five ports. No test covers it, as one that holds thousands of ports would disturb the others.
+- **Second fix:** a coordinator on port 0 tries up to five ports. `LinkTest.coordinatorOnPortZeroSkipsAPortThatIsInUseForUdp` takes the first one between the two binds.
 - **Wrong guess:** the new queue of handshakes resumes reading. It runs only on the accepting side.
 - **Cost:** none.

@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,9 +88,15 @@ public final class LinkServer {
 
     /** Listens on TCP and, at a coordinator, on the UDP port of the same number. Call it once. */
     public Listener listen(InetSocketAddress address) throws IOException {
+        return listen(address, tcpAddress -> {});
+    }
+
+    /** @param tcpBindListener gets each bound TCP address before the UDP port of that number is bound */
+    Listener listen(InetSocketAddress address, Consumer<InetSocketAddress> tcpBindListener) throws IOException {
         // For port 0 the kernel chooses a free TCP port, whose number may be in use for UDP.
         for (int attemptsLeft = address.getPort() == 0 ? MAX_PORT_ATTEMPTS : 1; ; attemptsLeft--) {
             Listener bound = loops.listen(address, this::acceptConnection);
+            tcpBindListener.accept(bound.getAddress());
             if (!isCoordinator || datagrams.listen(loops, bound) || attemptsLeft == 1) {
                 return bound;
             }

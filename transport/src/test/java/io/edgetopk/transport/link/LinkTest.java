@@ -24,12 +24,15 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.ConnectException;
 import java.net.DatagramPacket;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -177,6 +180,34 @@ class LinkTest {
         assertThat(clientEvents.frames.poll(200, TimeUnit.MILLISECONDS)).isNull();
         link.setReading(true);
         assertThat(clientEvents.frames.take()).hasSize(2);
+    }
+
+    @Test
+    void coordinatorOnPortZeroSkipsAPortThatIsInUseForUdp() throws Exception {
+        LinkServer server = createServer(issueCredentials("ca", NodeRole.COORDINATOR, "c1"));
+        var tcpAddresses = new ArrayList<InetSocketAddress>();
+        try (var otherSocket = new java.net.DatagramSocket(null)) {
+            Listener listener = server.listen(ANY_PORT, address -> {
+                if (tcpAddresses.isEmpty()) {
+                    bindUnlessInUse(otherSocket, address);
+                }
+                tcpAddresses.add(address);
+            });
+            assertThat(tcpAddresses).hasSizeGreaterThan(1).endsWith(listener.getAddress());
+
+            createSiteClient().connect(listener.getAddress(), clientEvents).get();
+            Link accepted = serverEvents.links.take();
+            accepted.expectFrame(60_000);
+            await().atMost(Duration.ofSeconds(50)).until(accepted::usesDatagrams);
+        }
+    }
+
+    private static void bindUnlessInUse(java.net.DatagramSocket socket, InetSocketAddress address) {
+        try {
+            socket.bind(address);
+        } catch (SocketException e) {
+            assertThat(e).isInstanceOf(BindException.class);
+        }
     }
 
     @Test
@@ -529,8 +560,11 @@ class LinkTest {
     }
 
     private Listener startServer(NodeCredentials credentials, InetSocketAddress address) throws IOException {
-        return new LinkServer(loops, credentials, NodeRole.SITE, serverCounters, serverEvents, Optional::empty)
-                .listen(address);
+        return createServer(credentials).listen(address);
+    }
+
+    private LinkServer createServer(NodeCredentials credentials) throws IOException {
+        return new LinkServer(loops, credentials, NodeRole.SITE, serverCounters, serverEvents, Optional::empty);
     }
 
     private LinkClient createSiteClient() throws IOException {
