@@ -21,12 +21,15 @@ public final class AdminClient {
     }
 
     public <T> T get(String path, Class<T> responseType) throws IOException {
-        return endpoints.get(path, responseType);
+        return endpoints.retryWithHealthCheck(
+                Endpoints::isTransient,
+                baseUrl -> endpoints.exchange(
+                        endpoints.createRequest(baseUrl + path).build(), responseType));
     }
 
     /**
      * Posts {@code body} as JSON, or an empty body if it is null. A command need not be idempotent, so it is repeated
-     * only after a failed connection attempt or a 503 response.
+     * only after a failed connection attempt or health check, or a 503 response.
      */
     public <T> T post(String path, @Nullable Object body, Class<T> responseType) throws IOException {
         return sendCommand("POST", path, body, responseType);
@@ -57,7 +60,7 @@ public final class AdminClient {
     private <T> T sendCommand(String method, String path, @Nullable Object body, Class<T> responseType)
             throws IOException {
         byte[] json = body == null ? new byte[0] : Json.toBytes(body);
-        return endpoints.retry(AdminClient::isNotExecuted, baseUrl -> {
+        return endpoints.retryWithHealthCheck(AdminClient::isNotExecuted, baseUrl -> {
             HttpRequest request = endpoints
                     .createRequest(baseUrl + path)
                     .header("Content-Type", "application/json")

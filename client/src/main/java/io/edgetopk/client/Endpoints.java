@@ -43,6 +43,8 @@ final class Endpoints {
     /** An upload gets at most one default request timeout for this many bytes: 30 s for 64 KiB. */
     private static final int BYTES_PER_TIMEOUT = 1 << 16;
 
+    private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(3);
+
     private final List<String> baseUrls;
     private final ClientOptions options;
     private final Duration requestTimeout;
@@ -55,6 +57,15 @@ final class Endpoints {
 
     interface Attempt<T> {
         T run(String baseUrl) throws IOException;
+    }
+
+    /** The server has not been sent the request itself. */
+    private static final class HealthCheckException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        HealthCheckException(IOException cause) {
+            super(cause.getMessage(), cause);
+        }
     }
 
     Endpoints(List<URI> urls, ClientOptions options, Duration defaultRequestTimeout) {
@@ -137,6 +148,34 @@ final class Endpoints {
             long jitteredMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
             sleep(Math.min(Math.max(retryAfterMs, jitteredMs), remainingMs));
             backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+        }
+    }
+
+    /**
+     * Like {@link #retry}, but skips a server that does not answer {@code /healthz} if there are several. A paused one would
+     * hold the request until its timeout, after which a command cannot be repeated elsewhere.
+     */
+    <T> T retryWithHealthCheck(Predicate<IOException> isRetryable, Attempt<T> attempt) throws IOException {
+        return retry(
+                failure -> failure instanceof HealthCheckException ? isTransient(failure) : isRetryable.test(failure),
+                baseUrl -> {
+                    if (baseUrls.size() > 1) {
+                        checkHealth(baseUrl);
+                    }
+                    return attempt.run(baseUrl);
+                });
+    }
+
+    /** Any status passes, since a proxy need not forward that path. */
+    private void checkHealth(String baseUrl) throws IOException {
+        HttpRequest request = createRequest(baseUrl + "/healthz").build();
+        try {
+            var unused = await(
+                    request.uri(),
+                    options.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding()),
+                    Objects.requireNonNullElse(options.requestTimeout, HEALTH_CHECK_TIMEOUT));
+        } catch (IOException e) {
+            throw Thread.currentThread().isInterrupted() ? e : new HealthCheckException(e);
         }
     }
 

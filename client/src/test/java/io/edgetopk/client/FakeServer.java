@@ -13,7 +13,7 @@ import java.net.URI;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** An HTTP server on a free loopback port. */
+/** An HTTP server on a free loopback port. It answers {@code /healthz} itself. */
 final class FakeServer implements AutoCloseable {
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -30,6 +30,7 @@ final class FakeServer implements AutoCloseable {
         }
         server.setExecutor(executor);
         server.createContext("/", handler);
+        server.createContext("/healthz", exchange -> sendJson(exchange, 200, "ok"));
         server.start();
     }
 

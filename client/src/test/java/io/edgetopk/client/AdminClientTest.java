@@ -1,0 +1,107 @@
+package io.edgetopk.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class AdminClientTest {
+    private static final String PATH = "/v1/admin/rankings/hot";
+    private static final ClientOptions OPTIONS =
+            ClientOptions.builder().retryTimeout(Duration.ofSeconds(90)).build();
+
+    private final List<String> receivedMethods = new CopyOnWriteArrayList<>();
+
+    /** As for a paused process, the kernel accepts connections and buffers their requests. */
+    private ServerSocket pausedServer;
+
+    @BeforeEach
+    void openPausedServer() throws IOException {
+        pausedServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    }
+
+    @AfterEach
+    void closePausedServer() throws IOException {
+        pausedServer.close();
+    }
+
+    @Test
+    void pausedFirstReplicaGetsNoCommand() throws IOException {
+        try (FakeServer running = startServer(0)) {
+            var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
+            assertThat(client.delete(PATH, String.class)).isEqualTo("done");
+        }
+        assertThat(receivedMethods).containsExactly("DELETE");
+        assertThat(readBufferedRequest()).startsWith("GET /healthz ").doesNotContain(PATH);
+    }
+
+    @Test
+    void pausedLastReplicaGetsNoCommandDuringAnElection() throws IOException {
+        try (FakeServer running = startServer(1)) {
+            var client = new AdminClient(List.of(running.getUrl(), getPausedUrl()), OPTIONS);
+            assertThat(client.post(PATH, null, String.class)).isEqualTo("done");
+        }
+        assertThat(receivedMethods).containsExactly("POST", "POST");
+        assertThat(readBufferedRequest()).doesNotContain(PATH);
+    }
+
+    @Test
+    void readDoesNotWaitForItsOwnTimeoutAtAPausedReplica() throws IOException {
+        try (FakeServer running = startServer(0)) {
+            var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
+            assertThat(client.get(PATH, String.class)).isEqualTo("done");
+        }
+        assertThat(readBufferedRequest()).doesNotContain(PATH);
+    }
+
+    @Test
+    void commandThatTimesOutAfterTheHealthCheckIsNotRepeated() {
+        ClientOptions options = ClientOptions.builder()
+                .requestTimeout(Duration.ofSeconds(3))
+                .retryTimeout(OPTIONS.retryTimeout)
+                .build();
+        try (var silent = new FakeServer(exchange -> receivedMethods.add(exchange.getRequestMethod()))) {
+            var client = new AdminClient(List.of(silent.getUrl(), silent.getUrl()), options);
+            assertThatThrownBy(() -> client.delete(PATH, String.class)).hasMessageContaining(PATH + ": no response");
+        }
+        assertThat(receivedMethods).hasSizeLessThanOrEqualTo(1);
+    }
+
+    /** Returns a server that answers its first {@code refusalCount} requests with 503. */
+    private FakeServer startServer(int refusalCount) {
+        return new FakeServer(exchange -> {
+            receivedMethods.add(exchange.getRequestMethod());
+            if (receivedMethods.size() <= refusalCount) {
+                FakeServer.sendError(exchange, 503, "no_leader");
+            } else {
+                FakeServer.sendJson(exchange, 200, "done");
+            }
+        });
+    }
+
+    private URI getPausedUrl() {
+        return URI.create("http://localhost:" + pausedServer.getLocalPort());
+    }
+
+    /** Returns all that the client had sent on its first connection when it closed that. */
+    private String readBufferedRequest() throws IOException {
+        pausedServer.setSoTimeout(60_000);
+        try (Socket connection = pausedServer.accept()) {
+            connection.setSoTimeout(60_000);
+            return new String(connection.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
