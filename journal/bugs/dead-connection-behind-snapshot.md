@@ -14,3 +14,19 @@ reply. A silent heartbeat connection is always renewed. In the same scenario the
 **Cost.** A transfer below 2 MiB a minute is aborted.
 
 **Test.** `DroppedConnectionTest` and `SnapshotFlowControlTest`. The earlier test of the exception had no transfer, and so expected this bug.
+
+## A connection that is dropped during the transfer
+
+**Found by** a model reading the fix above.
+
+**How it showed.** A firewall silently dropped the connection after 1 MB of a 2.6 MB snapshot, at 2 Mbit/s. A restarted follower exited after 61 s, and one that had been cut off served after 73 s.
+Without the fault it took 8 s.
+
+**Cause.** The leader's 60 s were also the timeout of the follower's `ProgressWatchdog`.
+
+**Fix.** `received_append_bytes` counts chunks too. The leader renews a silent connection during a transfer once that count has not grown for 30 s. Ratis has cancelled the transfer
+after 24 s, so nothing is lost. The repeated chunks [suspend the watchdog](repeated-appends-end-follower.md). The follower served after 43, 53 and 60 s.
+
+**Cost.** None measured. A follower of 0.3 reports no count, so its leader still waits 60 s.
+
+**Test.** `DroppedConnectionTest.leaderRenewsAConnectionOnWhichNothingOfASnapshotArrives` and `AppendActivityTest.slowSnapshotIsActivityUntilItStops`.

@@ -22,10 +22,7 @@ A longer timeout for chunks was rejected, as a paused follower would hold a tran
 
 **Tests.** `SnapshotStoreTest.abandonedTransferIsDeletedAndIsNoProgress` and `AppendProgressTest`, which cover the new classes. The chunk size has only the measurement above.
 
-## Still open: repeated copies of a slow append
-
-A follower that had missed 5 MB at 500 kbit/s caught up after 191 s in one run, with 10.5 MB received. In another it received 13 MB and exited after 257 s, without an election or a renewal of the leader's connection. A third
-exited after 170 s, and left no logs. The likely cause, from the source: an append that takes over 30 s is sent again, and `ProgressWatchdog` counts no copy that is no longer than an earlier one at the same applied index. No fix was tried. `KnownSlowAppendTest` shows that step alone.
+[Repeated copies of a slow append](repeated-appends-end-follower.md) ended a follower too.
 
 ## Still open: a follower of 0.3
 

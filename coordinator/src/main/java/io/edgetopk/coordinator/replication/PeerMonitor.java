@@ -134,9 +134,7 @@ final class PeerMonitor {
         if (channelCheckIds.add(id)) {
             blockingExecutor.execute(() -> {
                 try {
-                    if (!hasDeadChannel(id)) {
-                        appendActivity.recordActivity(id, MonotonicClock.getNowMs());
-                    } else if (reports.containsKey(id)) {
+                    if (checkForDeadChannel(id) && reports.containsKey(id)) {
                         resetUnusedConnections(id);
                     }
                 } finally {
@@ -147,11 +145,18 @@ final class PeerMonitor {
     }
 
     /** A call waits behind a snapshot on the same channel, and the follower replies only after a whole chunk. Blocks. */
-    private boolean hasDeadChannel(String id) {
+    private boolean checkForDeadChannel(String id) {
         List<ManagedChannel> channels = node.findChannels(id);
-        return !channels.isEmpty()
-                && ((isChannelSilent(channels.get(0), id) && !node.isSendingSnapshotTo(id))
-                        || isChannelSilent(channels.get(1), id));
+        boolean isSilent = !channels.isEmpty() && isChannelSilent(channels.get(0), id);
+        if (isSilent
+                && (!node.isSendingSnapshotTo(id) || appendActivity.isSnapshotIdle(id, MonotonicClock.getNowMs()))) {
+            return true;
+        } else if (!channels.isEmpty() && isChannelSilent(channels.get(1), id)) {
+            return true;
+        } else if (!isSilent) {
+            appendActivity.recordActivity(id, MonotonicClock.getNowMs());
+        }
+        return false;
     }
 
     /** A refusal is a reply too. Blocks. */

@@ -429,11 +429,7 @@ public final class RaftReplica implements Closeable {
             });
         }
         FeatureLevels.findGroupLevel(self, reports).ifPresent(stateMachine::handleGroupFeatureLevel);
-        watchdog.checkProgress(
-                node.getAppliedIndex(),
-                Math.max(node.measureReceivedSnapshotBytes(), appendProgress.takeMaxBytes()),
-                fetchExpectedIndex(),
-                MonotonicClock.getNowMs());
+        checkProgress();
         role.handleReports(self, reports);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);
@@ -448,6 +444,15 @@ public final class RaftReplica implements Closeable {
                 && reports.size() + 1 >= self.collectMembers().size();
         long delayMs = isSettled ? PROBE_INTERVAL_MS : RECOVERY_PROBE_INTERVAL_MS;
         var unused = probeThread.schedule(() -> runOrFail(this::runProbeRound), delayMs, TimeUnit.MILLISECONDS);
+    }
+
+    private void checkProgress() {
+        long appliedIndex = node.getAppliedIndex();
+        long receivedBytes = Math.max(node.measureReceivedSnapshotBytes(), appendProgress.takeMaxBytes());
+        long expectedIndex = fetchExpectedIndex();
+        long nowMs = MonotonicClock.getNowMs();
+        watchdog.recordTraffic(node.getLastEntry().index(), appendProgress.getReceivedBytes(), nowMs);
+        watchdog.checkProgress(appliedIndex, receivedBytes, expectedIndex, nowMs);
     }
 
     private void submitBarrier() {

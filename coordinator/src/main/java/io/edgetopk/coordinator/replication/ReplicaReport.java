@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRecovered whether it has applied an entry that was committed after its process started
  * @param fence null until it has heard from enough peers
  * @param details what the application adds for its peers
- * @param receivedAppendBytes grows while a large append arrives; null from release 0.3 or older
+ * @param receivedAppendBytes grows while a large append or a snapshot arrives; null from release 0.3 or older
  */
 public record ReplicaReport(
         String id,

@@ -39,6 +39,20 @@ class AppendActivityTest {
     }
 
     @Test
+    void slowSnapshotIsActivityUntilItStops() {
+        ServerStreamTracer transfer = progress.newServerStreamTracer(
+                RaftServerProtocolServiceGrpc.getInstallSnapshotMethod().getFullMethodName(), new Metadata());
+        transfer.inboundMessage(0);
+        assertThat(findFirstIdleSecond(second -> {
+                    transfer.inboundWireSize(second <= 100 ? 1_000 : 0);
+                    return createReport(5, progress.getReceivedBytes());
+                }))
+                .isEqualTo(110);
+        assertThat(activity.isSnapshotIdle("b", 129_000)).isFalse();
+        assertThat(activity.isSnapshotIdle("b", 130_000)).isTrue();
+    }
+
+    @Test
     void smallEntriesAreActivity() {
         assertThat(findFirstIdleSecond(second -> createReport(second, 0L))).isEqualTo(NEVER);
     }

@@ -69,18 +69,7 @@ class DroppedConnectionTest {
             String leader = startSnapshottingGroup(group);
             String follower = group.getOtherPeers(leader).get(0);
             RaftNode leaderNode = group.getNode(leader);
-            group.stallSnapshots(follower);
-            group.stopReplica(follower);
-            var segments = new LogSegments(leaderNode.getDivision());
-            long followerIndex = leaderNode.getLastEntry().index();
-            await().atMost(TestGroup.TIMEOUT).until(() -> {
-                group.writeValue(leader, UUID.randomUUID().toString());
-                segments.closeOpenSegment();
-                segments.deleteSegments(leaderNode.getSnapshotIndex());
-                return leaderNode.getDivision().getRaftLog().getStartIndex() > followerIndex + 2;
-            });
-            group.startReplica(follower);
-            await().atMost(TestGroup.TIMEOUT).until(() -> group.getStalledSnapshotCount() > 0);
+            startStalledTransfer(group, leader, follower);
 
             // The follower's return causes one renewal. A silent connection would be renewed every 4 s.
             var previousChannels = new AtomicReference<List<ManagedChannel>>();
@@ -93,6 +82,45 @@ class DroppedConnectionTest {
             assertThat(seenChannels).filteredOn(channels -> !channels.isEmpty()).hasSizeLessThanOrEqualTo(2);
             assertThat(leaderNode.isSendingSnapshotTo(follower)).isTrue();
         }
+    }
+
+    /** The transfer's own timeout is disabled here, as it ends no earlier than the follower's watchdog. */
+    @Test
+    void leaderRenewsAConnectionOnWhichNothingOfASnapshotArrives(@TempDir Path directory) throws Exception {
+        try (var group = new TestGroup(directory)) {
+            String leader = startSnapshottingGroup(group);
+            String follower = group.getOtherPeers(leader).get(0);
+            startStalledTransfer(group, leader, follower);
+
+            // The follower's return causes one renewal, which must not be the one that counts.
+            long startMs = MonotonicClock.getNowMs();
+            await().atMost(TestGroup.TIMEOUT.multipliedBy(3)).until(() -> {
+                group.disableSnapshotReplyTimeout(leader, follower);
+                if (MonotonicClock.getNowMs() - startMs > 8_000) {
+                    group.unstallSnapshots(follower);
+                }
+                return group.getNode(follower).getAppliedIndex()
+                        >= group.getNode(leader).getDivision().getRaftLog().getStartIndex();
+            });
+        }
+    }
+
+    /** Restarts {@code follower} behind the leader's log, and waits until its snapshot has stalled. */
+    private static void startStalledTransfer(TestGroup group, String leader, String follower)
+            throws IOException, ReflectiveOperationException {
+        RaftNode leaderNode = group.getNode(leader);
+        group.stallSnapshots(follower);
+        group.stopReplica(follower);
+        var segments = new LogSegments(leaderNode.getDivision());
+        long followerIndex = leaderNode.getLastEntry().index();
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            group.writeValue(leader, UUID.randomUUID().toString());
+            segments.closeOpenSegment();
+            segments.deleteSegments(leaderNode.getSnapshotIndex());
+            return leaderNode.getDivision().getRaftLog().getStartIndex() > followerIndex + 2;
+        });
+        group.startReplica(follower);
+        await().atMost(TestGroup.TIMEOUT).until(() -> group.getStalledSnapshotCount() > 0);
     }
 
     private static String startSnapshottingGroup(TestGroup group) throws IOException {

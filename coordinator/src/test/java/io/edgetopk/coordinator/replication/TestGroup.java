@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -219,6 +220,17 @@ final class TestGroup implements AutoCloseable {
     /** A snapshot for {@code target} gets no reply, and neither does any later call on its connection. */
     void stallSnapshots(String target) {
         snapshotStalledIds.add(target);
+    }
+
+    /** The connections that have stalled stay so. */
+    void unstallSnapshots(String target) {
+        snapshotStalledIds.remove(target);
+    }
+
+    /** Makes the current transfer from {@code source} to {@code target} count as active until its next reply. */
+    void disableSnapshotReplyTimeout(String source, String target) throws ReflectiveOperationException {
+        var transfers = (Map<?, ?>) readField(getNode(source), "snapshotTransfers");
+        ((AtomicLong) readField(transfers.get(target), "replyDeadlineMs")).set(Long.MAX_VALUE);
     }
 
     int getStalledSnapshotCount() {
