@@ -13,6 +13,7 @@ import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.Metrics;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
@@ -130,7 +131,7 @@ public final class CoordinatorServer implements Closeable {
         replica.start();
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
-        linkServer.listen(settings.siteListenAddress());
+        Listener links = linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
         siteBackup.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
@@ -148,12 +149,12 @@ public final class CoordinatorServer implements Closeable {
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
         new AdminApi(replica, recentStates::getLatest, driver::awaitAdoption).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
-        HttpServer.start(httpLoops, settings.http(), router, metrics);
+        Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);
         LOG.info(
                 "Coordinator {} listens: HTTP on {}, sites on {}, Raft on {}",
                 settings.id(),
-                Addresses.format(settings.http().address()),
-                Addresses.format(settings.siteListenAddress()),
+                http.formatBoundAddress(settings.http().address()),
+                links.formatBoundAddress(settings.siteListenAddress()),
                 Addresses.format(settings.getRaftAddress()));
     }
 

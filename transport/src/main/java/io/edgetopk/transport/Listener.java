@@ -33,6 +33,12 @@ public final class Listener implements AutoCloseable {
         return requireNonNull(address);
     }
 
+    /** Returns the host of {@code requested}, as it was configured, with the actual port. */
+    public String formatBoundAddress(InetSocketAddress requested) {
+        return Addresses.format(InetSocketAddress.createUnresolved(
+                requested.getHostString(), getAddress().getPort()));
+    }
+
     /** Closes the listening socket and every connection. Must not be called from an I/O thread. */
     @Override
     public void close() {

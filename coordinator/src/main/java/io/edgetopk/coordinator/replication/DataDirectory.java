@@ -24,6 +24,11 @@ final class DataDirectory implements Closeable {
     }
 
     static DataDirectory open(Path root, String replicaId) throws IOException {
+        // Ratis stores the absolute path in a comma-separated list.
+        if (root.toAbsolutePath().toString().contains(",")) {
+            throw new IOException("data directory " + root.toAbsolutePath()
+                    + " has a comma in its path, which a coordinator does not support: choose another");
+        }
         PrivateDirectories.createOrRestrict(root);
         var directory = new DataDirectory(
                 root, FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));

@@ -1,17 +1,26 @@
 package io.edgetopk.coordinator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
+    @Test
+    void pathWithACommaIsRefused(@TempDir Path parent) {
+        assertThatThrownBy(() -> DataDirectory.open(parent.resolve("a,b"), "a").close())
+                .hasMessageContaining("has a comma");
+        assertThat(parent).isEmptyDirectory();
+    }
+
     /** A sync alone would skip the pages whose earlier sync failed. */
     @ParameterizedTest
     @ValueSource(strings = {"log_inprogress_7", "log_0-6"})
