@@ -30,3 +30,9 @@ The bytes alone take 130 to 150 s. The host's load average was above 100 in the 
 Reads still get 503 during such a burst. The fix also [kept a dead connection from being renewed](dead-append-connection-ends-follower.md).
 
 **Test.** `PartialLinkFaultTest.followerWhoseEntriesAreSlowGetsHeartbeatsAndNoSecondCopy` covers causes 1 and 2. The others have only the measurement above.
+
+## Still open: a leader of 0.3
+
+A model testing the upgrade saw an election at each burst of 2 MB on links of 4 Mbit/s, with a leader of 0.3 and upgraded followers, and none with all replicas on 0.3. It suspected the followers' smaller window.
+`history/old-leader-on-slow-links-is-deposed` had an election in 3 of 5 such runs with varied bursts, but also in 4 of 4 with all on 0.3. One run with all upgraded had none. So the window is not shown to be the cause, and no fix was tried:
+causes 1 to 3 are in the leader.
