@@ -75,7 +75,7 @@ None gave a wrong answer, and every late answer was flagged. In five the simulat
 
 | seed | cause | change |
 |---|---|---|
-| 2469 | A merge was exempt while its window might be ahead, allowing for the source's largest hidden clock error. That excused a correct window for 10 s, so the operator did not repeat a refused merge, and it expired during a check | Only a window that is ahead of the true time is exempt. That exemption too can expire during a check, which no seed has shown |
+| 2469 | A merge was exempt while its window might be ahead, allowing for the source's largest hidden clock error. That excused a correct window for 10 s, so the operator did not repeat a refused merge, and it expired during a check | Only a window that is ahead of the true time is exempt. That exemption too can expire during a check, as [a later seed showed](bugs/simulator-fails-under-clock-steps-and-crashes.md) |
 | 8752, 10356, 14279 | A blocked answer keeps the sites of its last proof, so it never showed a complete merge. In two seeds the operator's repetitions starved another merge | The prefix shows the merge while the ranking is blocked |
 | 3619 | A site left its relay 14 s after the partition, during the idle check, which had assumed about 10 s. It backs off while it has a leader | A deadline of 42.5 s, from the interval of idle probes, in every run with that partition |
 

@@ -46,7 +46,7 @@ of the two runs, and changed none of 300 streams of `KnownIdleMessagesTest`. The
 | 34 s after the random faults | Sites are not yet reachable then, and the operator acts every 4 s. The longest in 500 seeds was 9.75 s |
 | Dead idle links in a failover, a site that reaches only followers, a bulk frame on a dropped connection, 60 ms for the current view | Each is a known issue with an expected failure |
 | 42.5 s to leave a relay; 1.5 s for a new ranking in `several-rankings.txt`; the waits of `FileDiskTest` and of the scenario `clocks` | No promise is shorter |
-| The exemption of a merge whose window is ahead can expire during a check | No seed has shown that |
+| The exemption of a merge whose window is ahead can expire during a check | It makes the check too strict, and [few seeds show it](simulator-fails-under-clock-steps-and-crashes.md) |
 
 ## Two planted errors that a run of `merge` missed
 
