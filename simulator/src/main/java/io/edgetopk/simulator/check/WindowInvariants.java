@@ -3,21 +3,39 @@ package io.edgetopk.simulator.check;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** Checks one ranking's window against the true time, whatever the wall clocks show. */
 record WindowInvariants(
-        RankingDefinition definition, long createdAtMs, Map<String, ExpectedLog> expectedLogs, ClockHistory clocks) {
+        RankingDefinition definition,
+        long createdAtMs,
+        Map<String, ExpectedLog> expectedLogs,
+        ClockHistory clocks,
+        Map<Adoption, Boolean> wasLeaderAheadByAdoption) {
     private static final long FRESHNESS_BOUND_MS = AnswerChecker.FRESHNESS_BOUND_US / 1000;
 
     /** A site logs the times of its batches to within this. */
     private static final long BATCH_TIME_RESOLUTION_MS = 1000;
 
+    /** A log's adoption of the ranking, which counts its events from {@code first} on. */
+    record Adoption(String siteId, long first) {}
+
+    WindowInvariants(
+            RankingDefinition definition,
+            long createdAtMs,
+            Map<String, ExpectedLog> expectedLogs,
+            ClockHistory clocks) {
+        this(definition, createdAtMs, expectedLogs, clocks, new HashMap<>());
+    }
+
     /** Checks {@code answer}, which a client can read at the true time {@code epochMs}. */
     void checkAnswer(Answer answer, long epochMs) {
         for (Answer.Site site : definition.window().isAllTime() ? List.<Answer.Site>of() : answer.sites()) {
+            wasLeaderAheadByAdoption.computeIfAbsent(
+                    new Adoption(site.id(), site.first()), unused -> clocks.mayLeaderHaveBeenAhead(site.id()));
             if (!site.stale()) {
                 checkStart(
                         answer,
@@ -45,14 +63,15 @@ record WindowInvariants(
 
     /**
      * Returns whether the window at {@code site} omits a batch that {@code log} saved over 2 s after the creation, or at any time if
-     * the creation time may be from a clock that was ahead of that site's.
+     * a coordinator's clock may have been ahead of that site's before the first answer with its adoption.
      */
     private boolean hasAdoptionGap(Answer.Site site, Answer.Site log) {
         long timeMs = Objects.requireNonNull(expectedLogs.get(log.id()))
                 .getMaxBatchTimeMsBefore(log.first(), log.watermark());
+        boolean wasLeaderAhead = wasLeaderAheadByAdoption.getOrDefault(new Adoption(log.id(), log.first()), false);
         return !definition.window().isAllTime()
                 && createdAtMs != RankingCatalog.UNKNOWN_TIME
-                && (timeMs > createdAtMs + FRESHNESS_BOUND_MS || clocks.mayLeaderHaveBeenAhead(log.id()))
+                && (timeMs > createdAtMs + FRESHNESS_BOUND_MS || wasLeaderAhead)
                 && timeMs + BATCH_TIME_RESOLUTION_MS > clocks.getEarliestStartMs(site.id(), definition.window());
     }
 
