@@ -43,6 +43,8 @@ def check_progress(cluster, is_control):
     answer = wait_for_live_answer(cluster, total, 30)
     if answer["total"] == total:
         return True, "state_limit ended by itself"
+    if answer.get("blocked_reason") != "state_limit":
+        return True, f"the ranking is late with blocked_reason={answer.get('blocked_reason')}"
     cluster.stop_node("c1")
     cluster.start_node("c1")
     if wait_for_live_answer(cluster, total, 15)["total"] != total:

@@ -27,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -104,10 +105,14 @@ class AdminApiTest {
                         CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, clients));
             });
 
-            clients.invokeAll(IntStream.range(0, 12)
-                    .<Callable<Object>>mapToObj(index -> () -> sendPut(address, "r" + index, "{}"))
+            List<Future<Integer>> statusCodes = clients.invokeAll(IntStream.range(0, 12)
+                    .<Callable<Integer>>mapToObj(
+                            index -> () -> sendPut(address, "r" + index, "{}").statusCode())
                     .toList());
 
+            for (Future<Integer> statusCode : statusCodes) {
+                assertThat(statusCode.get()).isEqualTo(200);
+            }
             assertThat(maxPendingCount.get()).isBetween(1, RankingChangeQueue.MAX_RUNNING_COUNT);
         } finally {
             clients.shutdownNow();

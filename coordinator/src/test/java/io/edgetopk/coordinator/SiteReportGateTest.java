@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,14 +79,17 @@ class SiteReportGateTest {
             cluster.stopServer("c1");
             cluster.startServer("c1");
 
+            var wasWithheld = new AtomicBoolean();
             await().atMost(TestCoordinators.TIMEOUT).pollInSameThread().until(() -> {
                 assertThat(sendGetOnce(cluster, "/v1/sites").body()).doesNotContain("every replica has restarted");
                 HttpResponse<String> response = sendGetOnce(cluster, "/v1/topk");
                 if (response.body().contains("every replica has restarted")) {
                     assertThat(response.body()).contains("s1");
+                    wasWithheld.set(true);
                 }
                 return response.statusCode() == 200;
             });
+            assertThat(wasWithheld).isTrue();
         }
     }
 
