@@ -11,4 +11,8 @@ which gets health checks before its first request.
 
 **Cost.** A log whose hosts are mostly addresses no longer stops the run. Those lines are rejected, with the advice to use `--log-format`.
 
+**Two faults of that fix,** found by a model testing it. A check of a public address from a private one took another branch of the parser, and still stopped the run; it is now marked too.
+And any missing field was excused, so a wrong format with `--key-field client` passed over 1,000 of 1,010 lines; the key must now have the host. A run with that key thus stops
+if most of its first lines have two addresses of which either can be the client's.
+
 **Test.** `FormatCheckTest`.

@@ -93,9 +93,11 @@ final class CombinedLineParser implements LineParser {
         } else if (isHost(line, secondStart, end) && !IpAddresses.isAddress(line, secondStart, end)) {
             setClient(line, start, firstEnd);
             fields.setHost(line, secondStart, end);
-        } else if (isFirstList
-                || (IpAddresses.isPrivate(line, secondStart, end) && !IpAddresses.isPrivate(line, start, firstEnd))) {
+        } else if (isFirstList) {
             setClient(line, start, firstEnd);
+        } else if (IpAddresses.isPrivate(line, secondStart, end) && !IpAddresses.isPrivate(line, start, firstEnd)) {
+            setClient(line, start, firstEnd);
+            record.markAmbiguousHost(); // A health check of a public address from a private one has the same form.
         } else if (Arrays.equals(line, start, firstEnd, line, secondStart, end)) {
             setClient(line, start, firstEnd);
             // An absolute target takes precedence over a server's address.

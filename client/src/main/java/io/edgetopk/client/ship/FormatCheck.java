@@ -36,6 +36,7 @@ final class FormatCheck implements RecordHandler {
     private long mismatchCount;
     private @Nullable Rejection lastCause;
     private @Nullable ParsedRecord currentRecord;
+    private boolean isHostInKey;
 
     static boolean hasRecord(Batch batch) {
         var check = new FormatCheck();
@@ -59,6 +60,7 @@ final class FormatCheck implements RecordHandler {
     private void parseBatch(Batch batch) {
         var reader = new RecordReader(batch.format(), List.of());
         currentRecord = reader.getRecord();
+        isHostInKey = batch.format().getKeyFields().contains("host");
         reader.readLines(batch.bytes(), batch.start(), batch.end(), this);
     }
 
@@ -70,8 +72,9 @@ final class FormatCheck implements RecordHandler {
     @Override
     public void handleRejection(int line, Rejection cause) {
         // A request for an address, such as a health check, lacks its host under the right format too.
-        boolean lacksKey = cause == Rejection.MISSING_HOST || cause == Rejection.MISSING_FIELD;
-        if (FORMAT_CAUSES.contains(cause) && !(lacksKey && currentRecord != null && currentRecord.hasAmbiguousHost())) {
+        boolean lacksHost = cause == Rejection.MISSING_HOST || (cause == Rejection.MISSING_FIELD && isHostInKey);
+        if (FORMAT_CAUSES.contains(cause)
+                && !(lacksHost && currentRecord != null && currentRecord.hasAmbiguousHost())) {
             mismatchCount++;
             lastCause = cause;
         }

@@ -24,6 +24,21 @@ class FormatCheckTest extends ShipTestBase {
     }
 
     @Test
+    void requestsForAPublicAddressFromAPrivateOneStopNoRun() throws IOException {
+        configure("format=combined&key_part=host-path", false);
+        log.append(formatLine("203.0.113.5 10.0.0.2").repeat(3) + VALID_LINE);
+        assertFollowed("cdn.example/a\n");
+    }
+
+    @Test
+    void linesWithAnAmbiguousClientStopARunWhoseKeyIsTheClient() throws IOException {
+        configure("format=combined&key_field=client", false);
+        log.append(VALID_LINE + formatLine("203.0.113.5 198.51.100.7").repeat(3));
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining("lines do not fit the format");
+        assertCounted("");
+    }
+
+    @Test
     void linesWithoutAHostColumnStopTheRun() throws IOException {
         configure("format=combined&key_part=host-path", false);
         log.append(VALID_LINE + HEALTH_CHECK + formatLine("192.0.2.1").repeat(2));
