@@ -61,7 +61,7 @@ public final class CoordinatorServer implements Closeable {
     private final ConsistentReader reader;
     private final SiteReportGate reportGate;
     private final StreamHub streams;
-    private final AnswerHistory answerHistory;
+    final AnswerHistory answerHistory;
     private final SiteBackupDriver siteBackup;
     private final SitePortMonitor sitePortMonitor;
 

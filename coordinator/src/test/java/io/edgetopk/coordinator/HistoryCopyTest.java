@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +109,27 @@ class HistoryCopyTest {
                 restoredCount.incrementAndGet();
 
                 await().atMost(TIMEOUT).until(() -> readStoredRanking("other").equals(Optional.of(expected.ranking())));
+            }
+        }
+    }
+
+    @Test
+    void answerThatAPeerIsStillWritingIsCopied() throws Exception {
+        var pendingAnswer = new CompletableFuture<TopK>();
+        try (var cluster = new TestCoordinators(directory, "c1", "c2")) {
+            TopK expected = initializeCluster(cluster);
+            var unused =
+                    cluster.getHistory("c2").addAnswer(DIRECTORY_NAME, storedTime.toEpochMilli(), pendingAnswer::join);
+            try (var history = new AnswerHistory(
+                    directory.resolve("other/history"), Duration.ofDays(1), cluster.getReplica("c1"))) {
+                history.setRankings(Set.of(DIRECTORY_NAME), true, 0, 4);
+                pendingAnswer.completeOnTimeout(expected, 4, TimeUnit.SECONDS);
+
+                await().atMost(TIMEOUT).until(() -> history.isCopied(DIRECTORY_NAME));
+
+                assertThat(readStoredRanking("other")).contains(expected.ranking());
+            } finally {
+                pendingAnswer.complete(expected);
             }
         }
     }

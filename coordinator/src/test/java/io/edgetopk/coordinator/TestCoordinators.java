@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -80,6 +81,10 @@ final class TestCoordinators implements AutoCloseable {
 
     RaftReplica getReplica(String id) {
         return servers.get(id).replica;
+    }
+
+    AnswerHistory getHistory(String id) {
+        return servers.get(id).answerHistory;
     }
 
     String getRaftAddress(String id) {

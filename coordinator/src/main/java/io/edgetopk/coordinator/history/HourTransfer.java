@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Both sides of the peer calls that copy {@link HourFiles}. */
@@ -34,16 +36,21 @@ final class HourTransfer {
     private final PeerCalls.Call<String, Digests> listHours;
     private final PeerCalls.Call<HourRequest, byte[]> fetchHour;
 
-    /** @param executor reads the files for the peers */
-    HourTransfer(HourFiles files, PeerCalls calls, Executor executor) {
+    /**
+     * @param executor reads the files for the peers
+     * @param awaitAnswers completes once the files have what a peer expects of them
+     */
+    HourTransfer(HourFiles files, PeerCalls calls, Executor executor, Supplier<CompletableFuture<Void>> awaitAnswers) {
         this.files = files;
         listHours = calls.registerCall(
                 "history.list",
                 String.class,
                 Digests.class,
                 LIST_TIMEOUT_MS,
-                ranking ->
-                        FileTask.submitTask(() -> new Digests(files.computeDigests(ranking), CHUNK_BYTES), executor));
+                ranking -> awaitAnswers
+                        .get()
+                        .thenCompose(ignored -> FileTask.submitTask(
+                                () -> new Digests(files.computeDigests(ranking), CHUNK_BYTES), executor)));
         fetchHour = calls.registerCall(
                 "history.fetch",
                 HourRequest.class,
