@@ -6,13 +6,11 @@
 
 **Cause.** Only the live file and the known rotated files were polled.
 
-**Fix.** While the live file is absent, the follower lists the directory's names once a second, and resolves the files if the log has a new one.
+**Not fixed** (`checks/known-bugs/clients/rotated-file-waits`). Two attempts listed the directory's names once a second, and resolved the files if the log had a new one. Both were undone.
 
-**Undone.** The first version also did so beside an empty live file. Reading the resolver showed that this can turn the delay into a loss: while the live file is unchanged, a new file beside a link's target
-counts as old, and is excluded for good. Beside a live file with lines, it would also ship each temporary extract that has a rotated name.
+1. Beside an empty live file too. Reading the resolver showed that this can turn the delay into a loss: while the live file is unchanged, a new file beside a link's target
+   counts as old, and is excluded for good. Beside a live file with lines, it would also ship each temporary extract that has a rotated name.
+2. Only while the live file was absent. A model testing the shipper then decompressed an archive from before the first run with `bzip2 -d`, and all of it was shipped. The resolver ran while the tool was still writing,
+   so the file had the present time. At the next live file, the tool has usually restored the old one.
 
-**Still open.** Beside an existing live file, the delay remains (`checks/known-bugs/clients/rotated-file-waits`).
-
-**Cost.** One listing a second for each absent live file.
-
-**Test.** `LateFileTest.shipsARotatedFileThatAppearsWhileTheLiveFileIsAbsent`.
+**Test** of the second attempt's bug: `LateFileTest.oldFileThatIsRestoredWhileTheLiveFileIsAbsentIsNotNew`.

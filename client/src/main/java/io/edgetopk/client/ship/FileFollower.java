@@ -26,9 +26,6 @@ final class FileFollower implements Closeable {
     /** Late writes to older rotated files are found at the next rotation or start. */
     private static final int WATCHED_FILE_COUNT = 8;
 
-    /** About one second. A directory can have thousands of files. */
-    private static final int POLLS_PER_DIRECTORY_CHECK = 20;
-
     /** A smaller archive without content can be that of an empty log. */
     private static final long MIN_REPORTED_ARCHIVE_SIZE = 1024;
 
@@ -55,9 +52,9 @@ final class FileFollower implements Closeable {
     private boolean hasPolledAllFiles;
     private boolean needsResolution = true;
     private @Nullable FileStatus lastUnreadLiveStatus;
-    private RotationListing resolvedListing = RotationListing.EMPTY;
-    private Set<Path> checkedEntries = Set.of();
-    private long absentPollCount;
+
+    /** The {@link RotationListing#target} of the last resolution. */
+    private @Nullable Path resolvedTarget;
 
     /** Looks up what runs without following have shipped, among the cursors that pass {@code filter}. */
     interface PositionFinder {
@@ -176,9 +173,6 @@ final class FileFollower implements Closeable {
         Generation live = getLiveGeneration();
         needsResolution |= live == null ? liveStatus != null : !live.isOpenAs(liveStatus);
         checkRotatedFiles();
-        if (!needsResolution && liveStatus == null && ++absentPollCount % POLLS_PER_DIRECTORY_CHECK == 0) {
-            checkDirectory();
-        }
         hasPolledAllFiles = false;
         if (needsResolution) {
             return resolveFiles();
@@ -249,20 +243,6 @@ final class FileFollower implements Closeable {
             } else {
                 needsResolution = true;
             }
-        }
-    }
-
-    /**
-     * Finds a generation that was created and rotated between two polls. Only an absent live file needs this: beside an
-     * unchanged one, the resolver would take a new file for an old generation more often than after the next rotation.
-     */
-    private void checkDirectory() {
-        try {
-            Set<Path> entries = RotationListing.listEntries(path);
-            needsResolution = !checkedEntries.containsAll(entries) && !resolvedListing.hasSameFiles(readListing());
-            checkedEntries = entries;
-        } catch (IOException e) {
-            // The directory can return. The resolution for the next live file reports a lasting error.
         }
     }
 
@@ -393,7 +373,8 @@ final class FileFollower implements Closeable {
                 } else if (resolution.ambiguity() != null) {
                     throw new IOException(resolution.ambiguity());
                 }
-                SkippedTargets.checkNoneSkipped(listCursors(), resolution.entries(), listing, positionFinder);
+                SkippedTargets.checkNoneSkipped(
+                        listCursors(), resolution.entries(), listing, resolvedTarget, positionFinder, notices);
                 generations = next;
                 needsResolution = false;
             }
@@ -406,7 +387,7 @@ final class FileFollower implements Closeable {
             isFirstRun = false;
             hasResolvedFiles = true;
             lastUnreadLiveStatus = null;
-            resolvedListing = listing;
+            resolvedTarget = listing.target();
             notices.forEach(settings::reportNotice);
             sender.saveCursors(listCursors());
         }

@@ -2,7 +2,6 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.RotationNames.Age;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsupportedArchives the other files that are rotations in an unsupported compression, without a readable copy
  * @param unorderedFiles the rotated files that are named after the link's target, or are logrotate's backups
  * @param archivedPaths the path that each archive among {@code ages} has without its extension
- * @param hasBirthTimes whether a file of the log has a birth time that is not merely its modification time
+ * @param hasBirthTimes whether a file of the log, or one named like its link's target, has a birth time that is not merely its modification time
  */
 record RotationListing(
         @Nullable FileStatus live,
@@ -105,7 +104,10 @@ record RotationListing(
         rotated.removeAll(listRedundantArchives(rotated));
         rotated.sort(Comparator.comparing((FileStatus status) -> ages.get(status), Age.OLDEST_FIRST)
                 .thenComparing(FileStatus::path));
-        boolean hasBirthTimes = Stream.concat(Stream.ofNullable(live), rotated.stream())
+        Stream<FileStatus> otherTargets =
+                others.stream().filter(file -> isLink && RotationNames.haveSamePattern(target, file.path()));
+        boolean hasBirthTimes = Stream.of(Stream.ofNullable(live), rotated.stream(), otherTargets)
+                .flatMap(statuses -> statuses)
                 .anyMatch(status -> status.createdNs() != status.modifiedNs());
         return new RotationListing(
                 live, target, rotated, ages, others, unsupportedArchives, unorderedFiles, archivedPaths, hasBirthTimes);
@@ -126,19 +128,6 @@ record RotationListing(
         } catch (NoSuchFileException | NotLinkException | AccessDeniedException e) {
             return path.toAbsolutePath();
         }
-    }
-
-    /** Returns the entries of the directories that {@link #read} lists, without reading their metadata. */
-    static Set<Path> listEntries(Path path) throws IOException {
-        var entries = new HashSet<Path>();
-        for (Path file : new HashSet<>(List.of(path.toAbsolutePath(), findLinkTarget(path)))) {
-            try (Stream<Path> siblings = Files.list(file.resolveSibling("."))) {
-                siblings.forEach(entries::add);
-            } catch (UncheckedIOException e) {
-                throw e.getCause();
-            }
-        }
-        return entries;
     }
 
     private static List<FileStatus> listSiblings(Path path, Predicate<Path> filter) throws IOException {

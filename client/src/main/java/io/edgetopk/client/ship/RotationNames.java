@@ -18,6 +18,9 @@ final class RotationNames {
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+(?=[^/]*\\z)");
     private static final Pattern INDEX = Pattern.compile("[0-9]{1,5}");
     private static final Pattern DATE = Pattern.compile("[._-]((19|20)[0-9]{2}([._-]?[0-9]{2}){1,5}|[0-9]{10})\\z");
+    /** Also needs no separator, and can have a short year or an ISO time. Files that only this matches are never read. */
+    private static final Pattern REPORTED_DATE = Pattern.compile(
+            "(?<![0-9])((19|20)[0-9]{2}([._T:-]?[0-9]{2}){1,5}|[0-9]{10}|[0-9]{2}(0[1-9]|1[0-2])[0-3][0-9])\\z");
     /** Four digits after a whole date: a time of day or a port. */
     private static final Pattern DATE_SUFFIX = Pattern.compile("[0-9]{4}(?:[._-]?[0-9]{2}){2}[._-]([0-9]{4})\\z");
 
@@ -67,7 +70,7 @@ final class RotationNames {
 
     /** Returns whether {@code other} is named like a link's {@code target} but for a final date of the same form, as by cronolog. */
     static boolean isDatedSibling(Path target, Path other) {
-        return differOnlyInDate(target.toString(), removeArchiveExtension(other));
+        return differOnlyInDate(DATE, target.toString(), removeArchiveExtension(other));
     }
 
     /**
@@ -80,8 +83,8 @@ final class RotationNames {
         String lastStem = removeExtension(last);
         return haveSamePattern(first, last)
                 && haveSamePattern(middle, last)
-                && differOnlyInDate(lastStem, firstStem)
-                && differOnlyInDate(lastStem, middleStem)
+                && differOnlyInDate(REPORTED_DATE, lastStem, firstStem)
+                && differOnlyInDate(REPORTED_DATE, lastStem, middleStem)
                 && firstStem.compareTo(middleStem) < 0
                 && middleStem.compareTo(lastStem) < 0
                 && (!getLastNumber(firstStem).equals(getLastNumber(lastStem))
@@ -96,8 +99,8 @@ final class RotationNames {
         return stem.replaceFirst("(?s).*[^0-9]", "");
     }
 
-    private static boolean differOnlyInDate(String targetName, String otherName) {
-        Matcher date = DATE.matcher(targetName);
+    private static boolean differOnlyInDate(Pattern datePattern, String targetName, String otherName) {
+        Matcher date = datePattern.matcher(targetName);
         return date.find()
                 && !otherName.equals(targetName)
                 && otherName.startsWith(targetName.substring(0, date.start()))

@@ -85,18 +85,30 @@ class LateFileTest extends ShipTestBase {
 
     /** The writer creates the live file for its first line, and the rotation leaves none. */
     @Test
-    void shipsARotatedFileThatAppearsWhileTheLiveFileIsAbsent() throws IOException {
+    void shipsTheRotatedFilesThatAppearedWhileTheLiveFileWasAbsent() throws IOException {
         assertFollowed("");
-        String expected = "";
-        for (String suffix : List.of("-20270107", "-20270108")) {
-            log.appendTo(suffix, TestLog.createLines(suffix));
-            expected += TestLog.createLines(suffix);
-            for (int count = 0; count < 100; count++) {
-                follower.poll();
-            }
-            assertFollowed(expected);
-        }
+        log.appendTo("-20270107", A);
+        log.appendTo("-20270108", B);
+        log.append(C);
+        assertFollowed(A + B + C);
         assertThat(notices).isEmpty();
+    }
+
+    /** bzip2, xz and {@code cp -p} restore the modification time after their last write. */
+    @Test
+    void oldFileThatIsRestoredWhileTheLiveFileIsAbsentIsNotNew() throws IOException {
+        log.appendTo(".hidden", "old\n");
+        log.append(A);
+        assertFollowed(A);
+        Files.move(log.getPath(""), log.getPath("-20270109"));
+        assertFollowed(A);
+        log.appendTo("-20261201", "old\n");
+        for (int count = 0; count < 100; count++) {
+            follower.poll();
+        }
+        Files.setLastModifiedTime(log.getPath("-20261201"), Files.getLastModifiedTime(log.getPath(".hidden")));
+        log.append(B);
+        assertFollowed(A + B);
     }
 
     @ParameterizedTest

@@ -2,9 +2,12 @@ package io.edgetopk.client.ship;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +52,68 @@ class SkippedTargetsTest extends ShipTestBase {
         follower.close();
         shipper.shipFile(target.getPath("-2027-01-11.log" + extension), false);
         assertFollowed(A + "rest\n" + B + C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-DD.log",
+                "202701DD.log",
+                "2027-01-DD-access.log",
+                "access202701DD.log",
+                "access-2027-01-07TDD.log",
+                "access.2701DD.log"
+            })
+    void stopsAtASkippedTargetWithAnotherFormOfDate(String pattern) throws IOException {
+        Path dataDirectory = Files.createDirectory(directory.toRealPath().resolve("data"));
+        target = new TestLog(dataDirectory.resolve(pattern.substring(0, 1)));
+        moveLink(pattern.substring(1).replace("DD", "10"), A);
+        assertFollowed(A);
+        moveLink(pattern.substring(1).replace("DD", "11"), B);
+        moveLink(pattern.substring(1).replace("DD", "12"), C);
+        assertThatThrownBy(follower::pollUntilIdle).hasMessageContaining(pattern.replace("DD", "11"));
+    }
+
+    @Test
+    void runOnThePreviousTargetStopsAtASkippedTarget() throws IOException {
+        startAt("data", "-20270110.log");
+        follower.close();
+        log.append("rest\n");
+        moveLink("-20270111.log", B);
+        moveLink("-20270112.log", C);
+        assertThatThrownBy(() -> shipper.shipFile(target.getPath("-20270110.log"), false))
+                .hasMessageContaining("access-20270111.log");
+        shipper.shipFile(target.getPath("-20270111.log"), false);
+        assertFollowed(A + "rest\n" + B + C);
+    }
+
+    @Test
+    void finishesADeletedPreviousTargetAndReportsASkippedTarget() throws IOException {
+        startAt("data", "-20270110.log");
+        log.append("rest\n");
+        moveLink("-20270111.log", B);
+        moveLink("-20270112.log", C);
+        target.compress("-20270110.log");
+        assertFollowed(A + "rest\n" + C);
+        assertThat(notices).singleElement().asString().contains("access-20270111.log", "without --follow");
+        shipper.shipFile(target.getPath("-20270111.log"), false);
+        assertFollowed(A + "rest\n" + B + C);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"logs", "data"})
+    void shipsAPreviousTargetThatWasEmptyAtTheStop(String directoryName) throws IOException {
+        startAt(directoryName, "-20270110.log");
+        moveLink("-20270111.log", "");
+        assertFollowed(A);
+        follower.close();
+        target.appendTo("-20270111.log", B);
+        FileStatus previous = FileStatus.read(target.getPath("-20270111.log"));
+        assumeThat(previous.createdNs()).as("birth time").isNotEqualTo(previous.modifiedNs());
+        Files.delete(log.getPath(""));
+        Path next = Files.createFile(target.getPath("-20270112.log"));
+        Files.createSymbolicLink(log.getPath(""), next);
+        assertFollowed(A + B);
     }
 
     /** Each value has the first target, a file of another log or an old file, and the next target. */
