@@ -17,11 +17,14 @@ an earlier leader's late write. A late write now needs the answer in the copied 
 **A third gap,** found by a model testing the fix, and shown on real processes: after the only replica with the answer was killed, its followers were a majority, and took their copy as complete. They answered 404, or
 `final: false` with no awaited site, which means for good. A closed period without a stored answer now gives 503 until the replica has merged every member's files. Remembering the failed write instead would not survive a restart.
 
+**A regression,** found by a model testing the fix: a refused late write counted as a failed one, which resets the copies of all rankings, and was repeated after each copy. So the leader gave 503 for the
+history of every ranking while one replica was down. A refusal now only merges that ranking's periods again, and is repeated once a second.
+
 **What remains,** by reading: no replica can write the first proof, a leader restarts from a later snapshot and writes late, and a follower then replays the first proof from its log. It cannot tell that write from a timely one.
 Closing that needs the answer in the replicated state, which changes the snapshot's format and was not attempted. `?at=` gives the previous sample, or 404, for a minute that only an unreachable replica could store: minutes without a sample are normal.
 
-**Cost.** That period gives 503 while the replica cannot write. If no reachable replica has stored it, it and the later periods wait until every replica is reachable or removed. A closed period that has no answer
+**Cost.** That period gives 503 while the replica cannot write. If no reachable replica has stored it, it gives 503, and the ranking's later periods do not become final, until every replica is reachable or removed with `replicas set`. A closed period that has no answer
 anywhere gives 503 on a replica that has not reached every other since its start.
 
-**Tests.** `PeriodCloserTest.sitesKeepThePeriodUntilItsFinalAnswerIsDurable`, `followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders`, `newLeaderCopiesTheHistoryAgainBeforeItWritesLate`,
-`HistoryApiTest.finalAnswerIsServedOnlyOnceItIsStored`, `AbsentReplicaHistoryTest`. `KnownSecondFinalAnswerTest` shows what remains.
+**Tests.** `PeriodCloserTest.sitesKeepThePeriodUntilItsFinalAnswerIsDurable`, `followerWithoutTheFirstFinalAnswerOnDiskCopiesTheLeaders`, `newLeaderCopiesTheHistoryAgainBeforeItWritesLate`, `failedLateWriteIsRepeatedOncePerSecond`,
+`HistoryApiTest.finalAnswerIsServedOnlyOnceItIsStored`, `AbsentReplicaHistoryTest`. `KnownSecondFinalAnswerTest` shows what remains, and `PeriodCloserTest.knownBugRefusedLateWriteBlocksLaterPeriods` the cost.

@@ -43,6 +43,9 @@ final class PeriodCloser {
      */
     private static final long PROPOSAL_INTERVAL_MS_PER_RANKING = 100;
 
+    /** A refused late write merges the peers' files of its ranking again, so it is not repeated with each log entry. */
+    private static final long LATE_WRITE_INTERVAL_MS = 1000;
+
     /** The effects on the rest of the server. No method may block. */
     interface Environment {
         boolean isLeader();
@@ -73,6 +76,8 @@ final class PeriodCloser {
         Optional<PeriodAnswer> finalAnswer = Optional.empty();
 
         Optional<CompletableFuture<?>> finalWrite = Optional.empty();
+
+        long nextLateWriteMs = Long.MIN_VALUE;
 
         Attempt(long startedAtMs) {
             this.startedAtMs = startedAtMs;
@@ -194,7 +199,8 @@ final class PeriodCloser {
 
     private Optional<Window.Closing> advanceDuePeriod(
             AppliedState state, PublishedRanking ranking, ClosingPeriod closing, Attempt attempt, long monotonicMs) {
-        if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)) {
+        if (attempt.finalWrite.map(CompletableFuture::isCompletedExceptionally).orElse(true)
+                && monotonicMs >= attempt.nextLateWriteMs) {
             boolean isFirstProof = attempt.finalAnswer.isEmpty() && !state.isFromSnapshot();
             attempt.finalAnswer =
                     attempt.finalAnswer.or(() -> closing.findAnswer(ranking).filter(PeriodAnswer::isFinal));
@@ -205,6 +211,9 @@ final class PeriodCloser {
                     .map(answer -> isFirstProof
                             ? environment.storeAnswer(ranking, answer)
                             : environment.storeLateAnswer(ranking, answer));
+            if (!isFirstProof && attempt.finalWrite.isPresent()) {
+                attempt.nextLateWriteMs = monotonicMs + LATE_WRITE_INTERVAL_MS;
+            }
         }
         if (state.clock().findTimeMs().isEmpty()) {
             return Optional.empty();

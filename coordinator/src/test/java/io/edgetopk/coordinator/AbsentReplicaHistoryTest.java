@@ -78,6 +78,20 @@ class AbsentReplicaHistoryTest {
     }
 
     @Test
+    void refusedLateWriteKeepsTheHistoryReadable() throws IOException {
+        // Without a majority, a copy that is reset cannot complete again.
+        cluster.stopServer("c2");
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.getReplica("c1").getPeerReports().isEmpty());
+
+        assertThatThrownBy(
+                        () -> periods.addLateAnswer(ranking, getProvedAnswer()).join())
+                .hasMessageContaining("may have the only copy");
+
+        assertThat(history.isCopied(ranking.getHistoryDirectory())).isTrue();
+    }
+
+    @Test
     void lateWriteOfAStoredPeriodKeepsItsAnswerWithoutWaiting() {
         PeriodAnswer first = getProvedAnswer();
         periods.addAnswer(ranking, first).join();

@@ -145,6 +145,28 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     }
 
     @Test
+    void failedLateWriteIsRepeatedOncePerSecond() {
+        failLateWrite();
+        applyEntry(GRACE_END_MS + 1000);
+        assertThat(lateWriteCount).isOne();
+
+        applyEntry(GRACE_END_MS + 1001);
+        assertThat(lateWriteCount).isEqualTo(2);
+    }
+
+    /** Asserts the symptom of a known issue: the next periods do not become due. */
+    @Test
+    void knownBugRefusedLateWriteBlocksLaterPeriods() {
+        failLateWrite();
+        applyEntry(GRACE_END_MS + 3 * HOUR_MS);
+        assertThat(commands).isEmpty();
+
+        write = CompletableFuture.completedFuture(null);
+        applyEntry(GRACE_END_MS + 3 * HOUR_MS + 1000);
+        checkProposed(HOUR_MS, true);
+    }
+
+    @Test
     void waitsForALostSiteUntilTheRetentionEndsAndThenStoresTheAnswerWithoutIt() {
         states.closing = createClosing(0, true);
         states.sites = List.of(createSite("s1", ACTIVE, START_MS + HOUR_MS), createSite("s2", ACTIVE, START_MS));
@@ -397,6 +419,14 @@ class PeriodCloserTest implements PeriodCloser.Environment {
     public CompletableFuture<?> storeLateAnswer(PublishedRanking ranking, PeriodAnswer answer) {
         lateWriteCount++;
         return storeAnswer(ranking, answer);
+    }
+
+    private void failLateWrite() {
+        states.closing = createClosing(0, true);
+        states.closingSites = states.sites;
+        write = CompletableFuture.failedFuture(new IOException("a replica is unreachable"));
+        applyEntry(GRACE_END_MS);
+        applyEntry(GRACE_END_MS + 1);
     }
 
     private void applyEntry(long elapsedMs) {

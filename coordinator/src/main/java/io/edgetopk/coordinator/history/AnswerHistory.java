@@ -72,6 +72,9 @@ public final class AnswerHistory implements AutoCloseable {
     /** The rankings of which a merged peer may have new answers. */
     private final Set<String> outdatedRankings = ConcurrentHashMap.newKeySet();
 
+    /** The rankings whose last late write was refused, which is logged once. Only the write thread uses it. */
+    private final Set<String> deferredRankings = new HashSet<>();
+
     private volatile boolean isFirstCopyDone;
     private long lastExpiryHour;
 
@@ -113,8 +116,14 @@ public final class AnswerHistory implements AutoCloseable {
         return submitWrite(ranking, timeMs, () -> {
             if (!isCopiedFromAllMembers(ranking)
                     && files.findAnswer(ranking, timeMs, timeMs).isEmpty()) {
+                if (deferredRankings.add(ranking)) {
+                    LOG.warn("Cannot store an answer of {} until every replica is reachable or removed", ranking);
+                }
+                // A reachable peer may have stored the answer since the last merge.
+                requestMerge(List.of(ranking));
                 throw new UnavailableException(ABSENT_MEMBER_REASON);
             }
+            deferredRankings.remove(ranking);
             return answer;
         });
     }
@@ -125,6 +134,9 @@ public final class AnswerHistory implements AutoCloseable {
             try {
                 files.addAnswers(ranking, new TreeMap<>(Map.of(timeMs, answer.run())));
                 result.complete(null);
+            } catch (UnavailableException e) {
+                // A refused write has lost nothing, so the copies of all rankings stay complete.
+                result.completeExceptionally(e);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot store an answer of {}: {}", ranking, e.toString());
                 markIncomplete();
