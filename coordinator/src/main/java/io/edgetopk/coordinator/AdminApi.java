@@ -31,7 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,14 +50,14 @@ final class AdminApi {
 
     private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
-    private final Function<String, CompletableFuture<Boolean>> adoption;
+    private final BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption;
     private final RankingChangeQueue rankingChanges = new RankingChangeQueue();
 
-    /** {@code adoption} completes with true once the named ranking is adopted, or with false once it does not exist. */
+    /** {@code adoption} is {@link CoordinatorProtocolDriver#awaitAdoption}. */
     AdminApi(
             RaftReplica replica,
             Supplier<AppliedState> appliedState,
-            Function<String, CompletableFuture<Boolean>> adoption) {
+            BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption) {
         this.replica = replica;
         this.appliedState = appliedState;
         this.adoption = adoption;
@@ -116,17 +116,18 @@ final class AdminApi {
         String name = checkRankingName(request);
         Map<String, Object> fields = parseFields(request);
         RankingDefinition requested = parseDefinition(fields);
-        return rankingChanges.submitChange(
-                () -> defineRanking(request, name, requested, OmittedSettings.fromFields(fields)));
+        // The wait for an unreachable site loads no link, so the adoption by the others releases the slot.
+        return rankingChanges.submitChange(releaseSlot ->
+                defineRanking(request, name, requested, OmittedSettings.fromFields(fields), releaseSlot));
     }
 
     private CompletableFuture<Response> defineRanking(
-            Request request, String name, RankingDefinition requested, OmittedSettings omitted) {
+            Request request, String name, RankingDefinition requested, OmittedSettings omitted, Runnable onAdopted) {
         return runOperation(request, () -> submitDefinition(name, requested, omitted), "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
                 .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)
-                        .thenCompose(ignored -> awaitAdoption(name))
+                        .thenCompose(ignored -> awaitAdoption(name, onAdopted))
                         .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
                         .thenApply(ignored -> hasNoSite(name, requested)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
@@ -158,8 +159,8 @@ final class AdminApi {
                         .isPresent();
     }
 
-    private CompletableFuture<Boolean> awaitAdoption(String name) {
-        return adoption.apply(name)
+    private CompletableFuture<Boolean> awaitAdoption(String name, Runnable onAdopted) {
+        return adoption.apply(name, onAdopted)
                 .orTimeout(ADOPTION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .handle((exists, timeout) -> {
                     if (timeout != null) {

@@ -10,13 +10,17 @@ import java.util.concurrent.TimeUnit;
 
 /** The operators' requests that wait until the sites have adopted a ranking. Only the protocol's thread uses it. */
 final class AdoptionWaiters {
-    private record Waiter(String name, long startNanos, CompletableFuture<Boolean> result) {}
+    private record Waiter(String name, long startNanos, Runnable onAdopted, CompletableFuture<Boolean> result) {}
 
     private final List<Waiter> waiters = new ArrayList<>();
 
-    /** {@code result} completes with true once the ranking is adopted, or with false once it does not exist. */
-    void addWaiter(String name, CompletableFuture<Boolean> result) {
-        waiters.add(new Waiter(name, System.nanoTime(), result));
+    /**
+     * {@code result} completes with true once the ranking is adopted, or with false once it does not exist.
+     *
+     * @param onAdopted runs, possibly repeatedly, once the reachable sites have adopted it, before the wait for the others
+     */
+    void addWaiter(String name, Runnable onAdopted, CompletableFuture<Boolean> result) {
+        waiters.add(new Waiter(name, System.nanoTime(), onAdopted, result));
     }
 
     void completeWaiters(CoordinatorProtocol protocol) {
@@ -29,6 +33,7 @@ final class AdoptionWaiters {
             if (ranking == null) {
                 waiter.result().complete(false);
             } else if (ranking.adopted()) {
+                waiter.onAdopted().run();
                 long waitMs = !ranking.definition().window().isAllTime() && hasAbsentSite(protocol, waiter.name())
                         ? CatalogUpdate.ADOPTION_WAIT_MS
                                 - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - waiter.startNanos())

@@ -88,11 +88,11 @@ final class CoordinatorProtocolDriver implements ReplicatedStateMachine, LinkLis
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    /** Completes with true once every reachable site has adopted the ranking, or with false once it does not exist. */
-    CompletableFuture<Boolean> awaitAdoption(String name) {
+    /** See {@link AdoptionWaiters#addWaiter} for {@code onAdopted} and the result. */
+    CompletableFuture<Boolean> awaitAdoption(String name, Runnable onAdopted) {
         var result = new CompletableFuture<Boolean>();
         thread.execute(() -> {
-            adoptionWaiters.addWaiter(name, result);
+            adoptionWaiters.addWaiter(name, onAdopted, result);
             adoptionWaiters.completeWaiters(protocol);
         });
         return result;

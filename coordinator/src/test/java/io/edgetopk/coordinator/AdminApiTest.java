@@ -23,15 +23,17 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,7 +100,7 @@ class AdminApiTest {
         try (var cluster = new TestCoordinators(directory, "c1");
                 var loops = new EventLoops("test", 1)) {
             cluster.sendPost("c1", "/v1/admin/init", "");
-            InetSocketAddress address = startApi(cluster, loops, new Router(), states, unused -> {
+            InetSocketAddress address = startApi(cluster, loops, new Router(), states, (name, onAdopted) -> {
                 maxPendingCount.accumulateAndGet(pendingCount.incrementAndGet(), Math::max);
                 return CompletableFuture.supplyAsync(
                         () -> pendingCount.decrementAndGet() >= 0,
@@ -114,6 +116,39 @@ class AdminApiTest {
                 assertThat(statusCode.get()).isEqualTo(200);
             }
             assertThat(maxPendingCount.get()).isBetween(1, RankingChangeQueue.MAX_RUNNING_COUNT);
+        } finally {
+            clients.shutdownNow();
+        }
+    }
+
+    @Test
+    void creationsThatAwaitOnlyAnUnreachableSiteDoNotDelayOthers(@TempDir Path directory) throws Exception {
+        var states = new StateSequence();
+        states.applyEntry(0);
+        int creationCount = RankingChangeQueue.MAX_RUNNING_COUNT + 1;
+        Set<String> adoptedNames = ConcurrentHashMap.newKeySet();
+        var allAdopted = new CompletableFuture<Boolean>();
+        ExecutorService clients = Executors.newCachedThreadPool();
+        try (var cluster = new TestCoordinators(directory, "c1");
+                var loops = new EventLoops("test", 1)) {
+            cluster.sendPost("c1", "/v1/admin/init", "");
+            InetSocketAddress address = startApi(cluster, loops, new Router(), states, (name, onAdopted) -> {
+                onAdopted.run();
+                adoptedNames.add(name);
+                if (adoptedNames.size() == creationCount) {
+                    allAdopted.complete(true);
+                }
+                return allAdopted;
+            });
+
+            List<Future<Integer>> statusCodes = clients.invokeAll(IntStream.range(0, creationCount)
+                    .<Callable<Integer>>mapToObj(
+                            index -> () -> sendPut(address, "r" + index, "{}").statusCode())
+                    .toList());
+
+            for (Future<Integer> statusCode : statusCodes) {
+                assertThat(statusCode.get()).isEqualTo(200);
+            }
         } finally {
             clients.shutdownNow();
         }
@@ -192,7 +227,7 @@ class AdminApiTest {
 
     static InetSocketAddress startApi(TestCoordinators cluster, EventLoops loops, Router router, StateSequence states)
             throws IOException {
-        return startApi(cluster, loops, router, states, unused -> CompletableFuture.completedFuture(true));
+        return startApi(cluster, loops, router, states, (name, onAdopted) -> CompletableFuture.completedFuture(true));
     }
 
     private static InetSocketAddress startApi(
@@ -200,7 +235,7 @@ class AdminApiTest {
             EventLoops loops,
             Router router,
             StateSequence states,
-            Function<String, CompletableFuture<Boolean>> adoption)
+            BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption)
             throws IOException {
         new AdminApi(cluster.getReplica("c1"), () -> states.current, adoption).addRoutes(router);
         var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));

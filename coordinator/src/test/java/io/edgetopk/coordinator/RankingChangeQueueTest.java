@@ -14,9 +14,9 @@ class RankingChangeQueueTest {
         var running = new CompletableFuture<Integer>();
         List<CompletableFuture<Integer>> results = new ArrayList<>();
         for (int index = 0; index < RankingChangeQueue.MAX_RUNNING_COUNT; index++) {
-            results.add(queue.submitChange(() -> running));
+            results.add(queue.submitChange(releaseSlot -> running));
         }
-        CompletableFuture<Integer> queued = queue.submitChange(() -> CompletableFuture.completedFuture(7));
+        CompletableFuture<Integer> queued = queue.submitChange(releaseSlot -> CompletableFuture.completedFuture(7));
         assertThat(queued).isNotDone();
 
         running.completeExceptionally(new IllegalStateException("the commit has failed"));
