@@ -44,6 +44,7 @@ final class Endpoints {
     private static final int BYTES_PER_TIMEOUT = 1 << 16;
 
     private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_HEALTH_CHECK_TIMEOUT_FACTOR = 8;
 
     private final List<String> baseUrls;
     private final ClientOptions options;
@@ -156,25 +157,34 @@ final class Endpoints {
      * hold the request until its timeout, after which a command cannot be repeated elsewhere.
      */
     <T> T retryWithHealthCheck(Predicate<IOException> isRetryable, Attempt<T> attempt) throws IOException {
+        var timeoutFactor = new AtomicInteger(1);
         return retry(
                 failure -> failure instanceof HealthCheckException ? isTransient(failure) : isRetryable.test(failure),
                 baseUrl -> {
                     if (baseUrls.size() > 1) {
-                        checkHealth(baseUrl);
+                        checkHealth(baseUrl, timeoutFactor);
                     }
                     return attempt.run(baseUrl);
                 });
     }
 
-    /** Any status passes, since a proxy need not forward that path. */
-    private void checkHealth(String baseUrl) throws IOException {
+    /**
+     * Any status passes, since a proxy need not forward that path. A timeout doubles {@code timeoutFactor}, because the link
+     * may be slow. A response resets it, so that a paused server does not delay each round more during an election.
+     */
+    private void checkHealth(String baseUrl, AtomicInteger timeoutFactor) throws IOException {
         HttpRequest request = createRequest(baseUrl + "/healthz").build();
         try {
             var unused = await(
                     request.uri(),
                     options.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding()),
-                    Objects.requireNonNullElse(options.requestTimeout, HEALTH_CHECK_TIMEOUT));
+                    Objects.requireNonNullElse(
+                            options.requestTimeout, HEALTH_CHECK_TIMEOUT.multipliedBy(timeoutFactor.get())));
+            timeoutFactor.set(1);
         } catch (IOException e) {
+            if (e instanceof HttpTimeoutException) {
+                timeoutFactor.set(Math.min(2 * timeoutFactor.get(), MAX_HEALTH_CHECK_TIMEOUT_FACTOR));
+            }
             throw Thread.currentThread().isInterrupted() ? e : new HealthCheckException(e);
         }
     }

@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,12 +44,30 @@ class AdminClientTest {
 
     @Test
     void pausedFirstReplicaGetsNoCommand() throws IOException {
-        try (FakeServer running = startServer(0)) {
-            var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
+        String requests;
+        do { // Under load, a health check can time out before it is sent.
+            receivedMethods.clear();
+            try (FakeServer running = startServer(0)) {
+                var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
+                assertThat(client.delete(PATH, String.class)).isEqualTo("done");
+            }
+            assertThat(receivedMethods).containsExactly("DELETE");
+            requests = readBufferedRequests();
+        } while (requests.isEmpty());
+        assertThat(requests).startsWith("GET /healthz ").doesNotContain(PATH);
+    }
+
+    @Test
+    void commandSucceedsIfEveryHealthCheckTakesLongerThanTheInitialTimeout() throws IOException {
+        try (var slow = new FakeServer(exchange -> FakeServer.sendJson(exchange, 200, "done"), exchange -> {
+            var unused = new CompletableFuture<String>()
+                    .completeOnTimeout("", 4, TimeUnit.SECONDS)
+                    .join();
+            FakeServer.sendJson(exchange, 200, "ok");
+        })) {
+            var client = new AdminClient(List.of(slow.getUrl(), slow.getUrl()), OPTIONS);
             assertThat(client.delete(PATH, String.class)).isEqualTo("done");
         }
-        assertThat(receivedMethods).containsExactly("DELETE");
-        assertThat(readBufferedRequest()).startsWith("GET /healthz ").doesNotContain(PATH);
     }
 
     @Test
@@ -55,7 +77,7 @@ class AdminClientTest {
             assertThat(client.post(PATH, null, String.class)).isEqualTo("done");
         }
         assertThat(receivedMethods).containsExactly("POST", "POST");
-        assertThat(readBufferedRequest()).doesNotContain(PATH);
+        assertThat(readBufferedRequests()).doesNotContain(PATH);
     }
 
     @Test
@@ -64,7 +86,7 @@ class AdminClientTest {
             var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
             assertThat(client.get(PATH, String.class)).isEqualTo("done");
         }
-        assertThat(readBufferedRequest()).doesNotContain(PATH);
+        assertThat(readBufferedRequests()).doesNotContain(PATH);
     }
 
     @Test
@@ -96,12 +118,17 @@ class AdminClientTest {
         return URI.create("http://localhost:" + pausedServer.getLocalPort());
     }
 
-    /** Returns all that the client had sent on its first connection when it closed that. */
-    private String readBufferedRequest() throws IOException {
-        pausedServer.setSoTimeout(60_000);
-        try (Socket connection = pausedServer.accept()) {
-            connection.setSoTimeout(60_000);
-            return new String(connection.getInputStream().readAllBytes(), UTF_8);
+    /** Returns all that the client has sent on the connections that are not accepted yet. */
+    private String readBufferedRequests() throws IOException {
+        var requests = new StringBuilder();
+        pausedServer.setSoTimeout(100);
+        while (true) {
+            try (Socket connection = pausedServer.accept()) {
+                InputStream input = connection.getInputStream();
+                requests.append(new String(input.readNBytes(input.available()), UTF_8));
+            } catch (SocketTimeoutException e) {
+                return requests.toString();
+            }
         }
     }
 }

@@ -13,7 +13,7 @@ import java.net.URI;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** An HTTP server on a free loopback port. It answers {@code /healthz} itself. */
+/** An HTTP server on a free loopback port. By default it answers {@code /healthz} itself. */
 final class FakeServer implements AutoCloseable {
     private final HttpServer server;
     private final ExecutorService executor = Executors.newCachedThreadPool();
@@ -23,6 +23,10 @@ final class FakeServer implements AutoCloseable {
     }
 
     FakeServer(HttpHandler handler) {
+        this(handler, exchange -> sendJson(exchange, 200, "ok"));
+    }
+
+    FakeServer(HttpHandler handler, HttpHandler healthHandler) {
         try {
             server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         } catch (IOException e) {
@@ -30,7 +34,7 @@ final class FakeServer implements AutoCloseable {
         }
         server.setExecutor(executor);
         server.createContext("/", handler);
-        server.createContext("/healthz", exchange -> sendJson(exchange, 200, "ok"));
+        server.createContext("/healthz", healthHandler);
         server.start();
     }
 
