@@ -315,7 +315,7 @@ public final class MergeRegistry {
             SiteRecord previous = sites.find(previousId);
             return "site " + site.id + " is merged into site " + previousId + ", so its events would count twice:"
                     + (previous != null && isMerged(previous.logId)
-                            ? " merge the directory of that site, which has them"
+                            ? formatAdviceForMergedReceiver(previous, source)
                             : " merge it into that site again, or "
                                     + (mayHaveCounts(previousId, source) ? "reset and then " : "")
                                     + "retire that site first");
@@ -325,6 +325,19 @@ public final class MergeRegistry {
         return registered == null && writer.getByteCount() > MAX_BYTES
                 ? "the cluster's registered merges have reached their limit of " + MAX_BYTES + " bytes"
                 : null;
+    }
+
+    /** The directory of {@code previous} lacks the counts of {@code source} if their merge has ended before its last step. */
+    private String formatAdviceForMergedReceiver(SiteRecord previous, MergeSource source) {
+        List<SiteRecord> holders = sites.listReceivers(previous);
+        if (holders.isEmpty()
+                || mayHaveCounts(previous.id, source)
+                || findReportingSites(source).findAny().isPresent()) {
+            return " merge the directory of that site, which has them";
+        }
+        String holderId = holders.get(0).id;
+        return " merge it into site " + holderId + ", which counts that site, or reset site " + holderId
+                + " and then retire both sites first";
     }
 
     private boolean lacksReportedMerge(SiteRecord site, MergeSource source) {
