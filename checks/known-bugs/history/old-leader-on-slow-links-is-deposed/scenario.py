@@ -39,12 +39,16 @@ def check_term(cluster, is_control):
     before = cluster.read_json("/v1/status")
     if not is_control and before.get("leader") != leader_id:
         return True, "nothing was checked, because the leader changed before the bursts"
+    status_codes = set()
     for _ in range(BURST_COUNT):
         for site_id in cluster.site_ids:
             keys = "".join("/" + os.urandom(200).hex() + "\n" for _ in range(KEYS_PER_BURST))
-            send_request(cluster.get_http_port(site_id), "POST", "/v1/events", keys, {"Content-Type": "text/plain"})
+            status_code, _ = send_request(cluster.get_http_port(site_id), "POST", "/v1/events", keys, {"Content-Type": "text/plain"})
+            status_codes.add(status_code)
         time.sleep(8)
     term = cluster.read_json("/v1/status")["term"]
+    if term == before["term"] and status_codes != {200}:
+        return True, f"nothing was checked, because the bursts got status_codes={sorted(status_codes)}"
     return term == before["term"], f"expected: term={before['term']}; actual: term={term}"
 
 

@@ -5,7 +5,7 @@ The control omits the rebuild.
 
 import time
 
-from cluster import create_time_zone, format_time, run_scenario
+from cluster import HarnessError, create_time_zone, format_time, run_scenario
 from faults import create_ranking
 
 
@@ -25,7 +25,9 @@ def check_final_answer(cluster, is_control):
     final = cluster.wait_for_answer(
         f"/v1/rankings/hourly/history?period={format_time(boundary_s - 1)}", "the answer is final",
         lambda answer: answer["final"], 120)
-    return final["total"] != 50 or final["scope"] == "all", (
+    if final["total"] != 50:
+        raise HarnessError(f"the final answer has total={final['total']} instead of 50")
+    return final["scope"] == "all", (
         f"expected: scope=all with total=50; actual: scope={final['scope']} total={final['total']}"
         f" excluded_sites={final['excluded_sites']}")
 
