@@ -8,10 +8,14 @@
 makes the time known also makes the peers write the minute's sample. The file times showed the race: the leader wrote that ranking first, and the replica
 had merged all the others after the leader's writes. The replica ran 0.3, but this release had the same code.
 
-**Fix.** Before a replica lists its files for a peer, it awaits a barrier, for at most 1 s, and then its pending writes. A replica that is not current skips the barrier, as it may have the only copy.
+**Fix, in part.** Before a replica lists its files for a peer, it awaits its pending writes.
 
-**Rejected.** Sending the requester's applied index would not help a requester of 0.3. Refusing the list after a failed barrier would let one lagging replica block its peers' history.
+**Tried and undone.** It also awaited a barrier first, so that it had applied that entry (ee9ba61a). A model testing this found three regressions. The barrier inherited the gRPC context of the
+peer's call, whose end cancelled it for all its waiters, so healthy followers gave 503. A replica with a full history volume retried its merge, and the idle cluster committed 77 to 120 entries a second.
+And with 60 rankings at 80 ms, `/readyz` took 55 s instead of 22 s. One barrier for each peer and pass, under the root context, was not tried.
 
-**Cost.** One log entry for each ranking and peer in a merge. The race remains if every peer that has the sample runs 0.3, or lags by over 1 s.
+**Still open,** without a test: the race remains if no peer has applied the entry when it lists its files, or if the peers run 0.3.
 
-**Test.** `HistoryCopyTest.answerThatAPeerIsStillWritingIsCopied`, which covers the pending write. No test covers the barrier alone.
+**Cost.** None measured.
+
+**Test.** `HistoryCopyTest.answerThatAPeerIsStillWritingIsCopied`.

@@ -46,9 +46,6 @@ public final class AnswerHistory implements AutoCloseable {
     /** Bounds how long queries are refused after a start, beyond the copying itself. */
     private static final long MAINTENANCE_INTERVAL_MS = 200;
 
-    /** A peer that copies from this replica waits this long for each ranking, if this one lags. */
-    private static final long BARRIER_TIMEOUT_MS = 1_000;
-
     /** Queries must not take the cores of the protocol. */
     private static final int READ_THREAD_COUNT = 2;
 
@@ -90,7 +87,7 @@ public final class AnswerHistory implements AutoCloseable {
         this.files = new HourFiles(directory, this::markIncomplete);
         this.retentionMs = retention.toMillis();
         this.replica = replica;
-        transfer = new HourTransfer(files, replica.getPeerCalls(), peerThreads, this::awaitCommittedAnswers);
+        transfer = new HourTransfer(files, replica.getPeerCalls(), peerThreads, this::awaitWrites);
         var unused = maintenanceThread.scheduleWithFixedDelay(
                 this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -152,20 +149,6 @@ public final class AnswerHistory implements AutoCloseable {
     /** Completes when the answers that were added before have been written, or have failed. */
     public CompletableFuture<Void> awaitWrites() {
         return CompletableFuture.runAsync(() -> {}, writeThread);
-    }
-
-    /**
-     * Completes when the answers of the entries that are committed now have been written. A peer copies them only once, and can
-     * apply such an entry first. A replica that is not current offers what it has, since it may have the only copy.
-     */
-    private CompletableFuture<Void> awaitCommittedAnswers() {
-        if (replica.getUnavailableReason().isPresent()) {
-            return awaitWrites();
-        }
-        return replica.awaitBarrier()
-                .handle((logIndex, error) -> true)
-                .completeOnTimeout(true, BARRIER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                .thenCompose(ignored -> awaitWrites());
     }
 
     /** Reports that this replica has skipped log entries. */

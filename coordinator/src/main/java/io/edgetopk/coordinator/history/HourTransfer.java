@@ -38,7 +38,7 @@ final class HourTransfer {
 
     /**
      * @param executor reads the files for the peers
-     * @param awaitAnswers completes once the files have what a peer expects of them
+     * @param awaitAnswers completes once the pending answers are written, because a peer lists the files only once
      */
     HourTransfer(HourFiles files, PeerCalls calls, Executor executor, Supplier<CompletableFuture<Void>> awaitAnswers) {
         this.files = files;
