@@ -20,3 +20,5 @@ commands reached their timeout of 30 s. That wait loads no link, so it now holds
 **Cost.** Those 63 creations take 19 s, and took 6 s. On slow links a client's timeout can end a command that is still queued.
 
 **Tests.** `AdminApiTest.concurrentCreationsAwaitTheAdoptionOfEarlierOnes`, `creationsThatAwaitOnlyAnUnreachableSiteDoNotDelayOthers`, `RankingChangeQueueTest`, `LinkEndTest.reportsArriveWhileMoreFramesAreQueuedForTheSiteThanAnAcknowledgementCanCount`.
+
+At 64 kbit/s, 63 creations took 59 s, so a queued command can exceed its timeout of 30 s.

@@ -30,3 +30,5 @@ The same fault failed at a load average of 140, after [the chunks had shrunk](sl
 *Wrong guess:* gRPC's initial window of 8 KiB. With 1 MiB the transfer took as long.
 
 **Test.** `SnapshotFlowControlTest`.
+
+**Seen again** once, in `fast-links` at a load average of 170, on a machine that also ran other clusters. The killed leader had rejoined 24 s before the timeout, and had not caught up by then. The cause was not isolated.

@@ -72,21 +72,30 @@ class AdminClientTest {
 
     @Test
     void pausedLastReplicaGetsNoCommandDuringAnElection() throws IOException {
-        try (FakeServer running = startServer(1)) {
-            var client = new AdminClient(List.of(running.getUrl(), getPausedUrl()), OPTIONS);
-            assertThat(client.post(PATH, null, String.class)).isEqualTo("done");
-        }
-        assertThat(receivedMethods).containsExactly("POST", "POST");
-        assertThat(readBufferedRequests()).doesNotContain(PATH);
+        String requests;
+        do {
+            receivedMethods.clear();
+            try (FakeServer running = startServer(1)) {
+                var client = new AdminClient(List.of(running.getUrl(), getPausedUrl()), OPTIONS);
+                assertThat(client.post(PATH, null, String.class)).isEqualTo("done");
+            }
+            assertThat(receivedMethods).containsExactly("POST", "POST");
+            requests = readBufferedRequests();
+        } while (requests.isEmpty());
+        assertThat(requests).doesNotContain(PATH);
     }
 
     @Test
     void readDoesNotWaitForItsOwnTimeoutAtAPausedReplica() throws IOException {
-        try (FakeServer running = startServer(0)) {
-            var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
-            assertThat(client.get(PATH, String.class)).isEqualTo("done");
-        }
-        assertThat(readBufferedRequests()).doesNotContain(PATH);
+        String requests;
+        do {
+            try (FakeServer running = startServer(0)) {
+                var client = new AdminClient(List.of(getPausedUrl(), running.getUrl()), OPTIONS);
+                assertThat(client.get(PATH, String.class)).isEqualTo("done");
+            }
+            requests = readBufferedRequests();
+        } while (requests.isEmpty());
+        assertThat(requests).doesNotContain(PATH);
     }
 
     @Test
@@ -118,16 +127,23 @@ class AdminClientTest {
         return URI.create("http://localhost:" + pausedServer.getLocalPort());
     }
 
-    /** Returns all that the client has sent on the connections that are not accepted yet. */
+    /** Returns all that the client has sent on the pending connections. Throws unless it closes each one that has a request. */
     private String readBufferedRequests() throws IOException {
         var requests = new StringBuilder();
         pausedServer.setSoTimeout(100);
         while (true) {
-            try (Socket connection = pausedServer.accept()) {
-                InputStream input = connection.getInputStream();
-                requests.append(new String(input.readNBytes(input.available()), UTF_8));
+            Socket connection;
+            try {
+                connection = pausedServer.accept();
             } catch (SocketTimeoutException e) {
                 return requests.toString();
+            }
+            try (connection) {
+                connection.setSoTimeout(60_000);
+                InputStream input = connection.getInputStream();
+                if (input.available() > 0) {
+                    requests.append(new String(input.readAllBytes(), UTF_8));
+                }
             }
         }
     }

@@ -94,6 +94,20 @@ class LateFileTest extends ShipTestBase {
         assertThat(notices).isEmpty();
     }
 
+    /** Asserts the symptom of a known issue: the rotated file is read only at the next live file. */
+    @Test
+    void knownBugRotatedFileWaitsWhileTheLiveFileIsAbsent() throws IOException {
+        assertFollowed("");
+        log.appendTo("-20270107", A);
+        for (int count = 0; count < 100; count++) {
+            follower.poll();
+        }
+        assertFollowed("");
+
+        log.append(B);
+        assertFollowed(A + B);
+    }
+
     /** bzip2, xz and {@code cp -p} restore the modification time after their last write. */
     @Test
     void oldFileThatIsRestoredWhileTheLiveFileIsAbsentIsNotNew() throws IOException {
