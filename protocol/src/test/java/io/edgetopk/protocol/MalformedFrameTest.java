@@ -74,7 +74,7 @@ class MalformedFrameTest {
                 .build(List.of(encodedPlan), cut, CertificateBuilder.CutKind.NEW, 1, new KeyBudget(1000, 1000, 1000))
                 .payload();
         int rejectedCount = countRejectedMutations(diff.bytes(), bytes -> {
-            Verifier verifier = new Verifier(new DormantKeys());
+            Verifier verifier = new Verifier(new DormantKeys(), Locators.createForCluster(1));
             verifier.replaceAll(Map.of(
                     "s1",
                     DiffCodec.decode(List.of(draft), new Payload(bytes, diff.keys()), index -> key -> key)

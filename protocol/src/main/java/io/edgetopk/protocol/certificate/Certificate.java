@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
 import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -23,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * A site's complete statement about the counts of one ranking at one cut. Immutable. It states that:
  *
  * <ol>
- *   <li>an entry's count is within {@link #getGuardWidth} of {@link #getEstimate};
+ *   <li>an entry's count is within {@link #getGuardWidth} of {@link #getEstimate}. For a locator that count is an upper
+ *       bound on the count of each name under it that has neither an entry nor an offset;
  *   <li>an entry has gained at most {@link #getSlack} on its predecessor, relative to their estimates;
  *   <li>a dormant key's count is at most its offset, which only the site keeps (see {@link DormantKeys});
- *   <li>any other key has a count of at most {@link #getBorder()}.
+ *   <li>any other name has a count of at most {@link #getBorder()}.
  * </ol>
  *
  * <p>The second is the local rule of Babcock and Olston: with the offsets {@code d[a] - d[b] = estimate[b] -
@@ -113,7 +115,13 @@ public record Certificate(
         return Math.max(getPlannedBorder(), backlog.raisedBorder());
     }
 
-    /** Returns the highest count that {@code key} can have if it has neither an entry nor an offset. */
+    /** Returns the highest count that {@code name} can have if it has neither an entry nor an offset. */
+    public long getUnnamedBound(Key name, Locators locators) {
+        int index = getKeys().indexOf(locators.computeLocator(name));
+        return index < 0 ? getUntrackedBound(name) : getUpperBound(entries.get(index));
+    }
+
+    /** Like {@link #getUnnamedBound}, for a key whose locator has no entry either. */
     public long getUntrackedBound(Key key) {
         Key tieKey = backlog.tieKey();
         return Math.max(
@@ -321,7 +329,7 @@ public record Certificate(
         for (int index = 0; index < newKeyHandles.length; index++) {
             newKeyHandles[index] = handles.computeIfAbsent(plan.newKeys().get(index), key -> {
                 int handle = nextHandle + appended.size();
-                appended.add(Entry.createUnreported(handle, key));
+                appended.add(Entry.createUnreported(handle, key, SlackLevel.LOCAL));
                 return handle;
             });
         }
@@ -459,7 +467,8 @@ public record Certificate(
                 throw new MalformedDataException("the report adds a key that is tracked already");
             }
             created.add(Estimator.startEntry(
-                    Entry.createUnreported(handle, added.key()),
+                    Entry.createUnreported(
+                            handle, added.key(), added.requested() ? SlackLevel.EXACT : SlackLevel.LOCAL),
                     coverage,
                     checkRange("count", added.count(), 0, coverage.total()),
                     added.rising() ? estimateRisingSlope(added.count(), offsets.get(created.size())) : 0));

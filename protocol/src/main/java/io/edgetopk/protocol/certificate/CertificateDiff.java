@@ -23,8 +23,17 @@ public record CertificateDiff(
     /** A count for the entry at {@code index}. */
     public record IndexedCount(int index, long count) {}
 
-    /** A new entry, which is {@code rising} if most of its count is recent. */
-    public record AddedKey(Key key, long count, boolean rising) {}
+    /**
+     * A new entry.
+     *
+     * @param rising true if most of its count is recent
+     * @param requested true for a name that the rule of its locator {@link Rule#requestsNames requests}. It starts watched and exact.
+     */
+    public record AddedKey(Key key, long count, boolean rising, boolean requested) {
+        public AddedKey(Key key, long count, boolean rising) {
+            this(key, count, rising, false);
+        }
+    }
 
     /** Returns the diff that leaves {@code certificate} as it is. */
     public static CertificateDiff createEmpty(Certificate certificate) {

@@ -215,6 +215,9 @@ final class DiffLayout {
         for (AddedKey added : addedKeys) {
             writer.writeSigned(added.count() - previous, DiffCodec.getOrder(step));
             writer.writeBoolean(added.rising());
+            if (!added.key().isLocator()) {
+                writer.writeBoolean(added.requested());
+            }
             step = Math.abs(added.count() - previous);
             previous = added.count();
         }
@@ -231,7 +234,8 @@ final class DiffLayout {
                     previous + reader.readSigned(DiffCodec.getOrder(step)),
                     0,
                     draft.coverage().total());
-            added.add(new AddedKey(interner.apply(key), count, reader.readBoolean()));
+            added.add(new AddedKey(
+                    interner.apply(key), count, reader.readBoolean(), !key.isLocator() && reader.readBoolean()));
             step = Math.abs(count - previous);
             previous = count;
         }

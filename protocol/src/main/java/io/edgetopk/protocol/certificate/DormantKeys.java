@@ -4,9 +4,12 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a key's holders are the sites whose certificate has an offset for it, and its total is at least the sum
  * of those offsets. It is larger after a holder has lost offsets that {@link SiteOffsets} lacks, so it is never a lower bound.
+ * Only names are dormant.
  *
  * <table>
  *   <caption>States of a key at one site</caption>
@@ -64,6 +68,11 @@ public final class DormantKeys {
 
     private long capacityUnits;
 
+    /** The names by the value of their locator, once {@link #locators} is known. */
+    private final Int2ObjectOpenHashMap<List<Key>> namesByLocator = new Int2ObjectOpenHashMap<>();
+
+    private @Nullable Locators locators;
+
     /** Returns an instance without keys, for {@link #restoreKey}. A site's index is that in {@code siteIds}. */
     public static DormantKeys createForSites(List<String> siteIds) {
         DormantKeys keys = new DormantKeys();
@@ -74,6 +83,7 @@ public final class DormantKeys {
     /** Adds a stored key, whose offsets at the sites with the indexes {@code holders} sum to at most {@code total}. */
     public void restoreKey(Key key, long total, BitSet holders) {
         add(key, total, holders);
+        updateLocatorIndex(key);
     }
 
     /** Sets lower bounds on a restored key's offsets, by site index. */
@@ -120,6 +130,9 @@ public final class DormantKeys {
                             : findOffsetBound(siteId, reactivation.key()).orElse(-1));
         }
         for (KeyCount deactivation : deactivations) {
+            if (deactivation.key().isLocator()) {
+                throw new MalformedDataException("the report gives an offset to a locator");
+            }
             DormantKey record = records.get(deactivation.key());
             checkRange("offset", deactivation.count(), 0, Verifier.MAX_KEY_SUM - (record == null ? 0 : record.total()));
             if (!startsStream && findOffsetBound(siteId, deactivation.key()).isPresent()) {
@@ -230,6 +243,40 @@ public final class DormantKeys {
         return records.get(key);
     }
 
+    /** Makes {@code newLocators} the function by which {@link #findByLocator} finds names. */
+    void indexBy(Locators newLocators) {
+        if (!newLocators.equals(locators)) {
+            locators = newLocators;
+            namesByLocator.clear();
+            records.keySet().forEach(this::updateLocatorIndex);
+        }
+    }
+
+    List<DormantKey> findByLocator(Key locator) {
+        List<Key> names = namesByLocator.get(locator.getLocatorValue());
+        return names == null
+                ? List.of()
+                : names.stream()
+                        .map(name -> Objects.requireNonNull(records.get(name)))
+                        .toList();
+    }
+
+    private void updateLocatorIndex(Key name) {
+        if (locators != null) {
+            int value = locators.computeValue(name);
+            List<Key> names = new ArrayList<>(namesByLocator.getOrDefault(value, List.of()));
+            names.remove(name);
+            if (records.containsKey(name)) {
+                names.add(name);
+            }
+            if (names.isEmpty()) {
+                namesByLocator.remove(value);
+            } else {
+                namesByLocator.put(value, List.copyOf(names));
+            }
+        }
+    }
+
     /** Returns an upper bound on the sum of the key's offsets at the sites other than the excluded ones. */
     long getTotalWithout(DormantKey record, BitSet excludedSiteIndexes) {
         return record.total() - siteOffsets.sumOffsets(record.key(), excludedSiteIndexes);
@@ -267,6 +314,9 @@ public final class DormantKeys {
         } else {
             siteOffsets.setOffset(key, siteIndex, getSiteCount(), isHolder ? totalChange : 0);
             add(key, (old == null ? 0 : old.total()) + totalChange, holders);
+        }
+        if (old == null || holders.isEmpty()) {
+            updateLocatorIndex(key);
         }
     }
 

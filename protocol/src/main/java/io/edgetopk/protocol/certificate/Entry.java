@@ -37,9 +37,8 @@ public record Entry(
 
     private static final long UNREPORTED = -1;
 
-    static Entry createUnreported(int handle, Key key) {
-        return new Entry(
-                handle, key, UNREPORTED, 0, 0, 0, 1, 0, UNKNOWN_SHARE, 0, SlackLevel.LOCAL, Rule.NO_PREDECESSOR, 0);
+    static Entry createUnreported(int handle, Key key, int guard) {
+        return new Entry(handle, key, UNREPORTED, 0, 0, 0, 1, 0, UNKNOWN_SHARE, 0, guard, Rule.NO_PREDECESSOR, 0);
     }
 
     public boolean isReported() {

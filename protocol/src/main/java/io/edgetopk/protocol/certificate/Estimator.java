@@ -239,7 +239,10 @@ final class Estimator {
             digest = extendDigest(digest, Double.doubleToLongBits(constant));
         }
         Entry entry = startEntry(
-                Entry.createUnreported(1, Key.of("k")), Coverage.createAllTime(1000), 10, FixedPointRatio.ONE / 50);
+                Entry.createUnreported(1, Key.of("k"), SlackLevel.LOCAL),
+                Coverage.createAllTime(1000),
+                10,
+                FixedPointRatio.ONE / 50);
         Certificate draft = Certificate.EMPTY;
         for (long step = 2; step < 12; step++) {
             Coverage coverage =

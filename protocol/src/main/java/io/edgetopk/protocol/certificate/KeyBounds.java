@@ -146,13 +146,17 @@ final class KeyBounds {
             DormantKey dormant = sums.keys.isUsed(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
             if (dormant != null && dormant.holders().intersects(countedSites)) {
                 offsetSums[id] = dormantKeys.getTotalWithout(dormant, excludedSites);
-                adjustmentSums[id] = getAdjustment(dormant.holders());
+                adjustmentSums[id] =
+                        getAdjustment(dormant.holders()) + sums.getBorderDeficit(sums.keys.findLocatorId(id));
             }
         }
     }
 
     private List<Bounds> findDormantCandidates(int limit) {
         Queue<Bounds> highest = new PriorityQueue<>(BY_UPPER_BOUND.reversed());
+        if (dormantKeys.getKeyCount() > 0) {
+            addDormantKeysOfLocators(highest, limit);
+        }
         for (NavigableSet<DormantKey> group : dormantKeys.getGroups()) {
             BitSet holders = group.first().holders();
             boolean isTooLow = highest.size() == limit
@@ -169,13 +173,34 @@ final class KeyBounds {
                 if (!isAmongFirst(
                         highest, limit, createDormantBounds(dormant.key(), dormant.total(), margin), BY_UPPER_BOUND)) {
                     break;
-                } else if (sums.keys.findId(dormant.key()) == KeyTable.NO_ID) {
+                } else if (sums.keys.findId(dormant.key()) == KeyTable.NO_ID
+                        && sums.keys.findLocatorId(dormant.key()) == KeyTable.NO_ID) {
                     long total = dormantKeys.getTotalWithout(dormant, excludedSites);
                     addIfAmongFirst(highest, limit, createDormantBounds(dormant.key(), total, margin), BY_UPPER_BOUND);
                 }
             }
         }
         return highest.stream().filter(bounds -> bounds.upper() != 0).toList();
+    }
+
+    /** The entries of its locator can lift a dormant key of any total, so the order of the groups does not find these. */
+    private void addDormantKeysOfLocators(Queue<Bounds> highest, int limit) {
+        for (int id = 0; id < offsetSums.length; id++) {
+            if (!sums.keys.isUsed(id) || !sums.keys.getKey(id).isLocator()) {
+                continue;
+            }
+            for (DormantKey dormant : dormantKeys.findByLocator(sums.keys.getKey(id))) {
+                if (dormant.holders().intersects(countedSites) && sums.keys.findId(dormant.key()) == KeyTable.NO_ID) {
+                    long total = dormantKeys.getTotalWithout(dormant, excludedSites);
+                    long upper = getUpper(id) + sums.getBorderDeficit(id) + total + getAdjustment(dormant.holders());
+                    addIfAmongFirst(
+                            highest,
+                            limit,
+                            new Bounds(dormant.key(), getEstimate(id) + total, 0, upper, total),
+                            BY_UPPER_BOUND);
+                }
+            }
+        }
     }
 
     private long getAdjustment(BitSet holders) {

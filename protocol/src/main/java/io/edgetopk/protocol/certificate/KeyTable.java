@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -21,8 +23,35 @@ public final class KeyTable {
     private final IntArrayList entryCounts = new IntArrayList();
     private final IntArrayList freeIds = new IntArrayList();
 
-    KeyTable() {
+    /** By id: the value of the key's locator. */
+    private final IntArrayList locatorValues = new IntArrayList();
+
+    private final Int2IntOpenHashMap locatorIds = new Int2IntOpenHashMap();
+    private final Locators locators;
+
+    KeyTable(Locators locators) {
+        this.locators = locators;
         ids.defaultReturnValue(NO_ID);
+        locatorIds.defaultReturnValue(NO_ID);
+    }
+
+    /** Returns the id of the locator of the name with {@code id}, or {@link #NO_ID} if that has no entry or this is no name. */
+    public int findLocatorId(int id) {
+        int locatorId = isUsed(id) ? locatorIds.get(getLocatorValue(id)) : NO_ID;
+        return locatorId == id ? NO_ID : locatorId;
+    }
+
+    /** Returns the id of the locator of {@code name}, which need not be tracked, or {@link #NO_ID}. */
+    int findLocatorId(Key name) {
+        return hasLocators() ? locatorIds.get(locators.computeValue(name)) : NO_ID;
+    }
+
+    boolean hasLocators() {
+        return !locatorIds.isEmpty();
+    }
+
+    int getLocatorValue(int id) {
+        return locatorValues.getInt(id);
     }
 
     public int findId(Key key) {
@@ -65,10 +94,15 @@ public final class KeyTable {
                 freeIds.add(keys.size());
                 keys.add(null);
                 entryCounts.add(0);
+                locatorValues.add(0);
             }
             id = freeIds.popInt();
             keys.set(id, key);
             ids.put(key, id);
+            locatorValues.set(id, locators.computeValue(key));
+            if (key.isLocator()) {
+                locatorIds.put(key.getLocatorValue(), id);
+            }
         }
         entryCounts.elements()[id]++;
         return id;
@@ -76,6 +110,7 @@ public final class KeyTable {
 
     void releaseId(int id) {
         if (--entryCounts.elements()[id] == 0) {
+            locatorIds.remove(getLocatorValue(id), id);
             ids.removeInt(keys.set(id, null));
             freeIds.add(id);
         }

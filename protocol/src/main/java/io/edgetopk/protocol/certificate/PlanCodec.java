@@ -109,6 +109,8 @@ public final class PlanCodec {
         if (rule.predecessor() != Rule.NO_PREDECESSOR) {
             writer.writeSigned((long) rule.predecessor() - reference, PREDECESSOR_ORDER);
             writer.writeBits(rule.slack(), SlackLevel.BITS);
+        } else {
+            writer.writeBoolean(rule.requestsNames());
         }
     }
 
@@ -120,7 +122,7 @@ public final class PlanCodec {
             }
             return new Rule(guard, Rule.NO_PREDECESSOR, readSlack(reader));
         } else if (!reader.readBoolean()) {
-            return new Rule(guard, Rule.NO_PREDECESSOR, 0);
+            return reader.readBoolean() ? Rule.createNameRequest(guard) : new Rule(guard, Rule.NO_PREDECESSOR, 0);
         }
         int predecessor = checkReference(reference + reader.readSigned(PREDECESSOR_ORDER), newKeyCount);
         return new Rule(guard, predecessor, readSlack(reader));

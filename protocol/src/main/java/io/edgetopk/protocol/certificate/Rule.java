@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param predecessor handle of the entry that must stay ahead of this one, or {@link #NO_PREDECESSOR} if the guards
  *     keep the order by themselves
  * @param slack the {@link SlackLevel} by which this entry may gain on its predecessor, relative to their estimates; for an
- *     unwatched key, the level of its {@link #getHeadroom headroom}
+ *     unwatched key, the level of its {@link #getHeadroom headroom}; for a watched one without a predecessor, 1 if it {@link #requestsNames}
  */
 public record Rule(int guard, int predecessor, int slack) {
     public static final int NO_PREDECESSOR = 0;
@@ -39,6 +39,16 @@ public record Rule(int guard, int predecessor, int slack) {
     @Override
     public int hashCode() {
         return 31 * (31 * guard + predecessor) + slack;
+    }
+
+    /** Returns the rule that watches a locator with {@code guard}, and {@link #requestsNames}. */
+    public static Rule createNameRequest(int guard) {
+        return new Rule(guard, NO_PREDECESSOR, 1);
+    }
+
+    /** Returns true if the site should add an entry for each name under this locator that has events. */
+    public boolean requestsNames() {
+        return guard != SlackLevel.LOCAL && predecessor == NO_PREDECESSOR && slack > 0;
     }
 
     public boolean isDormant() {

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It sums what the sites have certified, not what a plan asked of them, so the certificates may come from any mix
  * of plans and ticks. Its time is linear in the keys and in the entries of the sites that have changed. Of the dormant keys it visits only those near rank k.
+ *
+ * <p>A locator is a candidate like any other key, for the names under it that no site has stated. Its lower bound is 0 and it wins
+ * every tie, so it is never published, and nothing is published that one of those names could precede.
  */
 public final class Verifier {
     /**
      * The limit on each of the three parts of a key's upper bound: the sum of its entries, of its offsets, and of the
-     * borders. Their sum therefore fits a long. The sum of all keys has no limit.
+     * borders. With half of it for its locator's entries, their sum fits a long. The sum of all keys has no limit.
      */
     public static final long MAX_KEY_SUM = 1L << 61;
 
@@ -30,7 +34,7 @@ public final class Verifier {
     private static final Comparator<Bounds> BY_ESTIMATE =
             Comparator.comparingLong(Bounds::estimate).reversed();
     private final DormantKeys dormantKeys;
-    private final EntrySums sums = new EntrySums();
+    private final EntrySums sums;
     private Map<String, Certificate> certificates = Map.of();
 
     /** The best position that a key can have if no site tracks it. */
@@ -41,8 +45,10 @@ public final class Verifier {
     /** Unlike {@link #limitReached}, this ends when the sites have sent their largest keys. */
     private boolean areBordersTooHigh;
 
-    public Verifier(DormantKeys dormantKeys) {
+    public Verifier(DormantKeys dormantKeys, Locators locators) {
         this.dormantKeys = dormantKeys;
+        dormantKeys.indexBy(locators);
+        sums = new EntrySums(locators);
     }
 
     /** Makes {@code next}, by site id, the certificates to verify. */

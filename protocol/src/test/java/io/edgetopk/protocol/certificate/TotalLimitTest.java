@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.site.CertificateBuilder;
@@ -17,7 +18,7 @@ class TotalLimitTest {
     private static final Key SECOND = Key.of("b");
     private static final long HALF = Coverage.MAX_PROGRESS / 2;
 
-    private final Verifier verifier = new Verifier(new DormantKeys());
+    private final Verifier verifier = new Verifier(new DormantKeys(), Locators.createForCluster(1));
     private final Map<String, Certificate> certificates = new HashMap<>();
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.CertifiedSite.Kind;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
@@ -41,7 +42,7 @@ class VerifierPropertiesTest {
         double activeShare = random.nextBoolean() ? 1 : 0.3;
         DormantKeys dormantKeys = new DormantKeys();
         List<CertifiedSite> sites = createSites(siteCount, keyCount, kind, dormantKeys);
-        Verifier reused = new Verifier(dormantKeys);
+        Verifier reused = new Verifier(dormantKeys, Locators.createForCluster(1));
         for (int step = 0; step < STEP_COUNT; step++) {
             dormantKeys.trimSiteOffsets(random.nextInt(60));
             for (CertifiedSite site : sites) {
@@ -209,7 +210,7 @@ class VerifierPropertiesTest {
     }
 
     private static VerificationResult verifyAndCheck(List<CertifiedSite> sites, DormantKeys dormantKeys, int k) {
-        Verifier verifier = new Verifier(dormantKeys);
+        Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
         verifier.replaceAll(getCertificates(sites));
         VerificationResult result = verifier.verify(k, false);
         List<MapCut> cuts = sites.stream().map(CertifiedSite::getCut).toList();

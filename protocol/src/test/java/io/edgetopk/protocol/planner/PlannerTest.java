@@ -3,6 +3,7 @@ package io.edgetopk.protocol.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DormantKeys;
@@ -34,7 +35,7 @@ class PlannerTest {
 
     private final Planner planner = new Planner();
     private final DormantKeys dormantKeys = new DormantKeys();
-    private final Verifier verifier = new Verifier(dormantKeys);
+    private final Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
     private final Random random = new Random(1);
     private Targets targets = Targets.NONE;

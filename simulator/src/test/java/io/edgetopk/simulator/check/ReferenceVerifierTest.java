@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Backlog;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
@@ -34,7 +35,7 @@ final class ReferenceVerifierTest {
 
     @Test
     void verifierAgreesWithTheReference() {
-        var verifier = new Verifier(dormantKeys);
+        var verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
         Map<String, Certificate> certificates = new HashMap<>();
         int provedCount = 0;
         for (int step = 0; step < STEP_COUNT; step++) {

@@ -120,7 +120,7 @@ final class RankingPlanner {
         if (!ignoresOffsets) {
             return result;
         }
-        Verifier verifier = new Verifier(new DormantKeys());
+        Verifier verifier = new Verifier(new DormantKeys(), ranking.getLocators());
         verifier.replaceAll(RankingState.getCertificates(scope.sites()));
         return verifier.verify(settings.k(), settings.exactCounts());
     }

@@ -70,7 +70,7 @@ public record ImportedState(
     /** Returns a snapshot of the state that continues this one, in consecutive chunks. */
     public List<byte[]> encodeSnapshot() {
         ReplicatedState state = new ReplicatedState();
-        state.clusterId = clusterId;
+        state.setClusterId(clusterId);
         state.sites.versionEra = versionEra;
         state.rankings.maxDeletedVersion = maxDeletedVersion;
         state.rankings.options = options;

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
@@ -35,8 +36,15 @@ public final class RankingRegistry {
     /** By id, in the order of the catalog. */
     private Map<Integer, RankingState> states = new LinkedHashMap<>();
 
+    private Locators locators = Locators.createForCluster(0);
+
     RankingRegistry() {
         setCatalog(catalog, List.of());
+    }
+
+    void setLocators(Locators newLocators) {
+        locators = newLocators;
+        getAll().forEach(ranking -> ranking.setLocators(newLocators));
     }
 
     public RankingCatalog getCatalog() {
@@ -151,7 +159,7 @@ public final class RankingRegistry {
         for (RankingCatalog.Entry entry : newCatalog.entries()) {
             RankingState ranking = states.remove(entry.id());
             if (ranking == null) {
-                ranking = new RankingState(entry);
+                ranking = new RankingState(entry, locators);
                 sites.forEach(ranking::resetSite);
             }
             updated.put(entry.id(), ranking);

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
@@ -30,7 +31,12 @@ public record RankingScope(
         boolean hasDormantKeys,
         int siteCapacity) {
     static final RankingScope EMPTY = new RankingScope(
-            List.of(), MergedSites.NONE, new Verifier(new DormantKeys()).verify(1, false), List.of(), false, 1);
+            List.of(),
+            MergedSites.NONE,
+            new Verifier(new DormantKeys(), Locators.createForCluster(0)).verify(1, false),
+            List.of(),
+            false,
+            1);
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator.state;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DiffCodec;
@@ -67,6 +68,7 @@ public final class RankingState {
     int entryShare;
 
     DormantKeys dormantKeys = new DormantKeys();
+    private Locators locators;
 
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
     private @Nullable Verifier cachedVerifier;
@@ -74,7 +76,21 @@ public final class RankingState {
     private RankingScope allScope = RankingScope.EMPTY;
     private RankingScope reachableScope = allScope;
 
-    RankingState(RankingCatalog.Entry entry) {
+    public Locators getLocators() {
+        return locators;
+    }
+
+    /** Certificates have locators only once the cluster has an id, and that never changes. */
+    void setLocators(Locators newLocators) {
+        if (!newLocators.equals(locators)) {
+            locators = newLocators;
+            cachedVerifier = null;
+            needsVerification = true;
+        }
+    }
+
+    RankingState(RankingCatalog.Entry entry, Locators locators) {
+        this.locators = locators;
         id = entry.id();
         this.entry = entry;
         lateAdoptions = new LateAdoptions(entry.absentWatermarks());
@@ -104,7 +120,7 @@ public final class RankingState {
     /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
     public Verifier getVerifier() {
         if (cachedVerifier == null) {
-            cachedVerifier = new Verifier(dormantKeys);
+            cachedVerifier = new Verifier(dormantKeys, locators);
         }
         return cachedVerifier;
     }
@@ -128,7 +144,7 @@ public final class RankingState {
         OptionalLong offsetBound = dormantKeys.findOffsetBound(siteId, key);
         return offsetBound.isPresent()
                 ? offsetBound.getAsLong() + certificate.backlog().dormantExcess()
-                : certificate.getUntrackedBound(key);
+                : certificate.getUnnamedBound(key, locators);
     }
 
     long getEntryCount() {

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.Stamp;
@@ -53,7 +54,7 @@ public final class ReplicatedState {
     private static final long MIN_STEP_MS = 1000;
 
     /** 0 until the cluster is initialized. */
-    long clusterId;
+    private long clusterId;
 
     long term;
     long monotonicMs;
@@ -68,6 +69,11 @@ public final class ReplicatedState {
 
     public final RollbackCheck rollbackCheck = new RollbackCheck(rankings, sites);
     public final Revisions revisions = new Revisions(this);
+
+    void setClusterId(long newClusterId) {
+        clusterId = newClusterId;
+        rankings.setLocators(Locators.createForCluster(clusterId));
+    }
 
     public long getClusterId() {
         return clusterId;
@@ -395,7 +401,7 @@ public final class ReplicatedState {
             return "the roster has " + initialize.roster().size() + " sites, and the limit is "
                     + SiteRegistry.MAX_SITES;
         }
-        clusterId = initialize.clusterId();
+        setClusterId(initialize.clusterId());
         if (initialize.roster().isEmpty()) {
             rankings.setCatalog(RankingCatalog.createInitial(createdAtMs), List.of());
         }

@@ -22,7 +22,7 @@ public final class SnapshotCodec {
     public static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
-        header.writeLong(state.clusterId);
+        header.writeLong(state.getClusterId());
         header.writeUnsigned(state.term);
         header.writeLong(state.monotonicMs);
         header.writeUnsigned(state.batchNumber);
@@ -59,7 +59,7 @@ public final class SnapshotCodec {
         BitReader reader = new BitReader(bytes);
         ReplicatedState state = new ReplicatedState();
         reader.readInt("snapshot format version", FormatVersion.LATEST, FormatVersion.LATEST);
-        state.clusterId = reader.readLong();
+        state.setClusterId(reader.readLong());
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
