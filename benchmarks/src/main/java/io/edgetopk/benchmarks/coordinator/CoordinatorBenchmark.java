@@ -5,59 +5,49 @@ import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;
 import io.edgetopk.benchmarks.readload.ReadLoadSettings;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
-import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.CoordinatorStatus;
-import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
-import io.edgetopk.workload.stream.WorkloadKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Measures three real coordinator processes under modelled sites, and checks every version that it reads. */
+/** Measures three real coordinator processes under modelled sites, and then checks every version of every ranking. */
 @Command(
         name = "benchmarks/coordinator",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description = "Measure the coordinator's cost, its reads and its failover, on drifting regional traffic.")
 public final class CoordinatorBenchmark implements Callable<Integer> {
-    private static final int AGE_SECONDS = 3_600;
-    private static final int FLASH_CROWD_AGE_SECONDS = 600;
-
-    /** Windows of 5 minutes are full from the start. */
-    private static final int CDN_AGE_SECONDS = 300;
-
-    private static final Map<String, Map<String, Object>> CDN_RANKINGS = Map.of(
-            "hot", Map.of("window", "5m"),
-            "hour", Map.of("window", "1h"),
-            "heavy", Map.of("weight", "bytes", "window", "1h"),
-            "clients", Map.of("key", List.of("client"), "window", "5m"),
-            "errors", Map.of("key", List.of("path"), "where", List.of("status>=500"), "window", "5m"));
-
     private static final String PROTOCOL_THREAD_NAME = "protocol";
     private static final int FAULT_MS = 5_000;
     private static final int START_TIMEOUT_SECONDS = 300;
 
     enum Phase {
-        /** Only the checker reads, 60 times a second. */
+        /** Only the checker reads: a stream of each ranking, from the first two followers. */
         STEADY,
+
+        /** Creates one of the last rankings, which the start has left out. */
+        CREATE,
         LEADER_READS,
         FOLLOWER_READS,
         /** The streams are all on the leader. */
@@ -84,30 +74,8 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--base-port", defaultValue = "7000", description = "The first of 9 ports.")
     private int basePort;
 
-    @Option(names = "--sites", defaultValue = "400", description = "Sites of 200,000 events/s on average.")
-    private int siteCount;
-
-    @Option(names = "--flash-crowd", description = "300 keys climb to rank 100 in 30 s, and stay there.")
-    private boolean hasFlashCrowd;
-
-    @Option(names = "--flash-start", defaultValue = "0", description = "The second at which the flash crowd starts.")
-    private int flashStartSeconds;
-
-    @Option(
-            names = "--modelled-objects",
-            defaultValue = "5000",
-            description = "Objects with counts of their own. Each is sampled at each site in each tick.")
-    private int modelledObjectCount;
-
-    @Option(names = "--cdn", description = "Six rankings of CDN records, at 60,000 events/s a site.")
-    private boolean hasCdnRankings;
-
-    @Option(
-            names = "--cdn-rankings",
-            split = ",",
-            defaultValue = "hot,hour,heavy,clients,errors",
-            description = "The rankings that --cdn adds to the default one.")
-    private List<String> cdnRankingNames;
+    @Mixin
+    private FleetOptions fleetOptions = new FleetOptions();
 
     @Option(names = "--https-token", description = "Serve HTTPS, and require this token of 16 or more characters.")
     private @Nullable String token;
@@ -127,9 +95,10 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--seconds", defaultValue = "20", description = "Duration of the warm-up and of each phase.")
     private int seconds;
 
-    @Option(names = "--seed", defaultValue = "1", description = "Seed of the traffic.")
-    private long seed;
+    /** A row of the result. */
+    private record Measurement(Phase phase, long startEpochMs, long endEpochMs, String usage, String result) {}
 
+    private final List<FleetProcess> fleets = new ArrayList<>();
     private final List<ReplicaProcess> replicas = new CopyOnWriteArrayList<>();
 
     public static void main(String[] args) {
@@ -139,7 +108,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() throws IOException, InterruptedException, ExecutionException {
+    public Integer call() throws Exception {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> replicas.forEach(ReplicaProcess::killProcess)));
         var authority = CertificateAuthority.openOrCreate(
                 Files.createDirectory(directory).resolve("ca"));
@@ -149,112 +118,137 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
             authority.issueCertificate(new NodeIdentity(NodeRole.COORDINATOR, id), tlsDirectory.resolve(id));
             replicas.add(new ReplicaProcess(launcher, directory, index, basePort, token));
         }
-        Map<String, RankingDefinition> definitions = createDefinitions();
-        var traffic = new Traffic(createTrafficSpec(), seed, System.currentTimeMillis(), definitions);
+        FleetPlan plan = fleetOptions.createPlan();
+        startSites(plan, authority, tlsDirectory);
         replicas.get(0).getAdminClient().post("/v1/admin/init", null, Admin.Result.class);
-        if (hasCdnRankings) {
-            for (String name : cdnRankingNames) {
-                replicas.get(0).getAdminClient().put("/v1/admin/rankings/" + name, getCdnFields(name), Object.class);
-            }
+        List<String> names = List.copyOf(plan.listRankings().keySet());
+        List<String> firstNames = names.subList(0, names.size() - Collections.frequency(phases, Phase.CREATE));
+        for (String name : firstNames.subList(1, firstNames.size())) {
+            createRanking(plan, name);
         }
+        Iterator<String> laterNames = names.listIterator(firstNames.size());
+        ReplicaProcess leader = findReplica(CoordinatorStatus.Role.LEADER);
         List<URI> urls = replicas.stream().map(ReplicaProcess::getUrl).toList();
-        try (var fleet = new SiteFleet(traffic);
-                var poller = new AnswerPoller(traffic, fleet, replicas)) {
-            fleet.connectSites(authority, tlsDirectory, replicas);
-            waitForFreshAnswer(poller);
-            runReadLoad(urls, readsPerSecond / 5, 0);
-            System.out.println(
-                    "| phase | cores | protocol thread's cores | peak RSS MB | longest gap s | elections | result |\n"
-                            + "|---".repeat(7) + "|");
-            for (Phase phase : phases) {
-                measurePhase(phase, poller);
+        List<URI> followerUrls =
+                urls.stream().filter(url -> !url.equals(leader.getUrl())).toList();
+        Path answerFile = directory.resolve("answers.gz");
+        List<Measurement> measurements = new ArrayList<>();
+        try (var recorder =
+                new AnswerRecorder(plan, followerUrls, leader.createClientOptions(Duration.ZERO), answerFile)) {
+            for (FleetProcess fleet : fleets) {
+                fleet.waitUntilReady();
             }
-            System.out.println(
-                    "\nAll " + poller.getCheckedCount() + " versions that were read after the start are exact.");
+            for (FleetProcess fleet : fleets) {
+                fleet.connectSites();
+            }
+            waitForLiveRankings(recorder, firstNames.size());
+            runReadLoad(urls, readsPerSecond / 5, 0);
+            for (Phase phase : phases) {
+                measurements.add(measurePhase(phase, () -> createRankingAndWait(plan, laterNames.next(), recorder)));
+            }
         }
+        List<Path> cutFiles = new ArrayList<>();
+        for (FleetProcess fleet : fleets) {
+            cutFiles.add(fleet.stopSites());
+        }
+        replicas.forEach(ReplicaProcess::killProcess);
+        printResult(new RunChecker(plan, cutFiles, answerFile), firstNames, measurements);
         return 0;
     }
 
-    private static Map<String, Object> getCdnFields(String rankingName) {
-        Map<String, Object> fields = CDN_RANKINGS.get(rankingName);
-        if (fields == null) {
-            throw new IllegalArgumentException(
-                    "--cdn-rankings=" + rankingName + " must be among " + new TreeMap<>(CDN_RANKINGS).keySet());
+    private void startSites(FleetPlan plan, CertificateAuthority authority, Path tlsDirectory) throws IOException {
+        for (int site = 0; site < plan.siteCount(); site++) {
+            String id = Traffic.getSiteId(site);
+            authority.issueCertificate(new NodeIdentity(NodeRole.SITE, id), tlsDirectory.resolve(id));
         }
-        return fields;
+        Path planFile = directory.resolve("plan.json");
+        plan.write(planFile);
+        for (int index = 0; index < plan.processCount(); index++) {
+            fleets.add(new FleetProcess(planFile, index, tlsDirectory, replicas));
+        }
     }
 
-    private TrafficSpec createTrafficSpec() {
-        var spec = new TrafficSpec();
-        spec.siteCount = siteCount;
-        spec.flashStartSeconds = flashStartSeconds;
-        spec.modelledObjectCount = modelledObjectCount;
-        spec.samplerCount = SiteFleet.THREAD_COUNT;
-        spec.followsSearchThreshold = false;
-        spec.kind = hasFlashCrowd ? WorkloadKind.MIXED : WorkloadKind.DRIFTING;
-        spec.ageSeconds = hasFlashCrowd ? FLASH_CROWD_AGE_SECONDS : AGE_SECONDS;
-        if (hasCdnRankings) {
-            spec.kind = WorkloadKind.CDN;
-            spec.ageSeconds = CDN_AGE_SECONDS;
-            spec.eventsPerSecond = 60_000;
-            spec.singleUseShare = 0.1;
-            // Records multiply the sampling time by the number of statuses, and a window alone needs none.
-            spec.hasRecords =
-                    cdnRankingNames.stream().anyMatch(name -> getCdnFields(name).size() > 1);
-        }
-        return spec;
+    private void createRanking(FleetPlan plan, String name) throws IOException {
+        replicas.get(0)
+                .getAdminClient()
+                .put(
+                        "/v1/admin/rankings/" + name,
+                        Objects.requireNonNull(plan.listRankings().get(name)),
+                        Object.class);
     }
 
-    private Map<String, RankingDefinition> createDefinitions() {
-        Map<String, RankingDefinition> definitions = new TreeMap<>();
-        definitions.put(RankingDefinition.DEFAULT_NAME, RankingDefinition.fromFields(Map.of()));
-        if (hasCdnRankings) {
-            cdnRankingNames.forEach(name -> definitions.put(name, RankingDefinition.fromFields(getCdnFields(name))));
-        }
-        return definitions;
+    private String createRankingAndWait(FleetPlan plan, String name, AnswerRecorder recorder)
+            throws IOException, InterruptedException {
+        int liveCount = recorder.countLiveRankings();
+        long startNanos = System.nanoTime();
+        createRanking(plan, name);
+        waitForLiveRankings(recorder, liveCount + 1);
+        String result = String.format(Locale.ROOT, "live after %.1f s", (System.nanoTime() - startNanos) / 1e9);
+        Thread.sleep(FAULT_MS);
+        return result;
     }
 
-    private void measurePhase(Phase phase, AnswerPoller poller)
-            throws IOException, InterruptedException, ExecutionException {
+    private static void printResult(RunChecker checker, List<String> firstNames, List<Measurement> measurements) {
+        System.out.printf(
+                Locale.ROOT,
+                "All %d versions are exact. Every ranking was live %.1f s after connecting.%n%n",
+                checker.getCheckedCount(),
+                checker.getSecondsUntilLive(firstNames, checker.getConnectedEpochMs()));
+        System.out.println(
+                "| phase | longest delay s | cores | protocol thread's cores | RSS MB | peak RSS MB | elections"
+                        + " | sites' cores | result |\n" + "|---".repeat(9) + "|");
+        for (Measurement row : measurements) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "| %s | %.2f | %s | %s |%n",
+                    row.phase().name().toLowerCase(Locale.ROOT),
+                    checker.getMaxDelaySeconds(row.startEpochMs(), row.endEpochMs()),
+                    row.usage(),
+                    row.result());
+        }
+    }
+
+    private Measurement measurePhase(Phase phase, Callable<String> creation) throws Exception {
         ReplicaProcess leader = findReplica(CoordinatorStatus.Role.LEADER);
         ReplicaProcess follower = findReplica(CoordinatorStatus.Role.FOLLOWER);
         ReplicaProcess measured = switch (phase) {
-            case STEADY, LEADER_READS, STREAMS, READS_AND_STREAMS -> leader;
+            case STEADY, CREATE, LEADER_READS, STREAMS, READS_AND_STREAMS -> leader;
             case FOLLOWER_READS, KILL, PAUSE -> follower;
         };
         var usage = new ProcessUsage(measured.getPid());
         long startTerm = measured.getStatus().term();
         double startCpuSeconds = usage.getCpuSeconds();
+        double startFleetSeconds = sumFleetCpuSeconds();
         long startThreadNanos = usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME);
-        long startNanos = System.nanoTime();
-        poller.takeMaxGapSeconds();
-        String result = runPhase(phase, leader, measured, poller);
-        System.out.printf(
+        long startEpochMs = System.currentTimeMillis();
+        String result = runPhase(phase, leader, measured, creation);
+        long endEpochMs = System.currentTimeMillis();
+        double elapsedSeconds = (endEpochMs - startEpochMs) / 1e3;
+        String usageText = String.format(
                 Locale.ROOT,
-                "| %s | %.2f | %.3f | %d | %.2f | %d | %s |%n",
-                phase.name().toLowerCase(Locale.ROOT),
-                (usage.getCpuSeconds() - startCpuSeconds) * 1e9 / (System.nanoTime() - startNanos),
-                (double) (usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME) - startThreadNanos)
-                        / (System.nanoTime() - startNanos),
+                "%.2f | %.3f | %d | %d | %d | %.1f",
+                (usage.getCpuSeconds() - startCpuSeconds) / elapsedSeconds,
+                (usage.getThreadCpuNanos(PROTOCOL_THREAD_NAME) - startThreadNanos) / 1e9 / elapsedSeconds,
+                usage.getResidentBytes() / 1_000_000,
                 usage.getPeakResidentBytes() / 1_000_000,
-                poller.takeMaxGapSeconds(),
                 measured.getStatus().term() - startTerm,
-                result);
+                (sumFleetCpuSeconds() - startFleetSeconds) / elapsedSeconds);
+        return new Measurement(phase, startEpochMs, endEpochMs, usageText, result);
     }
 
-    private String runPhase(Phase phase, ReplicaProcess leader, ReplicaProcess measured, AnswerPoller poller)
-            throws IOException, InterruptedException, ExecutionException {
+    private double sumFleetCpuSeconds() {
+        return fleets.stream().mapToDouble(FleetProcess::getCpuSeconds).sum();
+    }
+
+    private String runPhase(Phase phase, ReplicaProcess leader, ReplicaProcess measured, Callable<String> creation)
+            throws Exception {
         List<URI> urls = List.of(measured.getUrl());
         return switch (phase) {
             case STEADY -> {
-                poller.startDelayMeasurement();
                 Thread.sleep(seconds * 1000L);
-                yield String.format(
-                        Locale.ROOT,
-                        "longest delay so far %.2f s, %s",
-                        poller.getMaxDelaySeconds(),
-                        leader.getStatus().statistics());
+                yield String.valueOf(leader.getStatus().statistics());
             }
+            case CREATE -> creation.call();
             case LEADER_READS, FOLLOWER_READS ->
                 runReadLoad(urls, readsPerSecond, 0).requests().toString();
             case STREAMS -> runReadLoad(urls, 0, streamCount).streams().toString();
@@ -300,15 +294,16 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
         throw new IOException("no replica has role=" + role + "; see the logs in " + directory);
     }
 
-    private void waitForFreshAnswer(AnswerPoller poller) throws IOException, InterruptedException {
-        int second = 0;
-        for (; !poller.hasFreshAnswer(); second++) {
-            if (second == START_TIMEOUT_SECONDS) {
-                throw new IOException("no live answer within " + second + " s; see the logs in " + directory);
+    private void waitForLiveRankings(AnswerRecorder recorder, int rankingCount)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(START_TIMEOUT_SECONDS);
+        while (recorder.countLiveRankings() < rankingCount) {
+            if (System.nanoTime() > deadlineNanos) {
+                throw new IOException(
+                        "no live answer within " + START_TIMEOUT_SECONDS + " s; see the logs in " + directory);
             }
-            Thread.sleep(1000);
+            Thread.sleep(50);
         }
-        System.out.println("The first live answer over all sites came within " + second + " s of connecting.\n");
     }
 
     private ReadLoadReport runReadLoad(List<URI> urls, int requestsPerSecond, int readerCount)

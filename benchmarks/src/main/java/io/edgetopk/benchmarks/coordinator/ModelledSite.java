@@ -7,16 +7,23 @@ import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
+import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Drives the production site protocol over real links. All calls come from one I/O thread. */
 final class ModelledSite implements LinkListener {
     private final SiteProtocol protocol;
     private final TaskRunner tasks;
     private final Map<Long, Link> links = new HashMap<>();
+    private final EventLoop loop;
 
-    ModelledSite(SiteSettings settings, SiteLog log) {
+    /** The earliest time for which a timer is scheduled. */
+    private long timerAtMs = Long.MAX_VALUE;
+
+    ModelledSite(SiteSettings settings, SiteLog log, EventLoop loop) {
+        this.loop = loop;
         protocol = new SiteProtocol(settings, log, System::currentTimeMillis, getNowMs());
         tasks = new TaskRunner(protocol, log, ModelledSite::getNowMs);
     }
@@ -25,8 +32,9 @@ final class ModelledSite implements LinkListener {
         return System.nanoTime() / 1_000_000;
     }
 
-    void runTimerIfDue() {
-        if (getNowMs() >= protocol.getNextDeadlineMs()) {
+    private void runTimer(long scheduledAtMs) {
+        if (scheduledAtMs == timerAtMs) {
+            timerAtMs = Long.MAX_VALUE;
             performOutput(protocol.handleTimer(getNowMs()));
         }
     }
@@ -57,6 +65,12 @@ final class ModelledSite implements LinkListener {
             output.closes().stream()
                     .filter(close -> close.linkId() == link.getId())
                     .forEach(close -> link.close(close.reason()));
+        }
+        long deadlineMs = protocol.getNextDeadlineMs();
+        if (deadlineMs < timerAtMs) {
+            timerAtMs = deadlineMs;
+            var unused = loop.schedule(
+                    () -> runTimer(deadlineMs), Math.max(deadlineMs, getNowMs()) - getNowMs(), TimeUnit.MILLISECONDS);
         }
     }
 }

@@ -4,7 +4,6 @@ import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.api.CoordinatorStatus;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +18,7 @@ final class ReplicaProcess {
     private static final String HOST = "127.0.0.1";
 
     private final ProcessBuilder command;
-    private final InetSocketAddress siteAddress;
+    private final String siteAddress;
     private final URI url;
     private final @Nullable String token;
     private final Path caFile;
@@ -30,7 +29,7 @@ final class ReplicaProcess {
     ReplicaProcess(Path launcher, Path directory, int index, int basePort, @Nullable String token) throws IOException {
         String id = getId(index);
         url = URI.create((token == null ? "http://" : "https://") + HOST + ":" + (basePort + index));
-        siteAddress = InetSocketAddress.createUnresolved(HOST, basePort + COUNT + index);
+        siteAddress = HOST + ":" + (basePort + COUNT + index);
         String peers = IntStream.range(0, COUNT)
                 .mapToObj(peer -> getId(peer) + "=" + HOST + ":" + (basePort + 2 * COUNT + peer))
                 .collect(Collectors.joining(","));
@@ -41,7 +40,7 @@ final class ReplicaProcess {
                         "--data-dir=" + directory.resolve(id),
                         "--tls-dir=" + directory.resolve("tls").resolve(id),
                         "--listen=" + url.getAuthority(),
-                        "--site-listen=" + HOST + ":" + siteAddress.getPort(),
+                        "--site-listen=" + siteAddress,
                         "--peers=" + peers)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
@@ -64,7 +63,7 @@ final class ReplicaProcess {
         return url;
     }
 
-    InetSocketAddress getSiteAddress() {
+    String getSiteAddress() {
         return siteAddress;
     }
 

@@ -42,7 +42,6 @@ final class IntervalSampler {
         content = workload.getNewContent();
         poisson = new PoissonSampler(random);
         schedules = new SiteSchedule[workload.getSiteCount()];
-        Arrays.setAll(schedules, workload::createSchedule);
         siteWeights = new double[schedules.length][];
         objectEvents = createBuffers();
         clientEvents = createBuffers();
@@ -51,6 +50,9 @@ final class IntervalSampler {
     /** Returns the events of {@code site} between two stream times, by status and object. */
     List<SampledEvents> sampleObjects(int site, long fromMs, long toMs) {
         Arrays.stream(objectEvents).forEach(SampledEvents::clear);
+        if (schedules[site] == null) {
+            schedules[site] = workload.createSchedule(site);
+        }
         SiteSchedule schedule = schedules[site];
         long from = schedule.getPositionAt(fromMs);
         long to = schedule.getPositionAt(toMs);

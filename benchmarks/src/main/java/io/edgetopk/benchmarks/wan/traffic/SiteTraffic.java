@@ -48,6 +48,7 @@ public final class SiteTraffic {
     }
 
     public ModelledCut sealCut(String name, long windowStartMs, long nowEpochMs) {
+        traffic.getCutListener().handleCut(site, name, windowStartMs, nowEpochMs);
         advanceTo(nowEpochMs);
         return findRanking(name).orElseThrow().sealCut(watermark, windowStartMs, nowEpochMs);
     }

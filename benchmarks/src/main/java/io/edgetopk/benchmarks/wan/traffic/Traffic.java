@@ -5,6 +5,7 @@ import io.edgetopk.workload.stream.Workload;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -47,17 +48,20 @@ public final class Traffic {
         // All sites advance together, because the workload caches only the latest steps of its drift.
         for (long epochMs = getOriginEpochMs(); epochMs < startEpochMs; ) {
             epochMs = Math.min(startEpochMs, epochMs + MAX_INTERVAL_MS);
-            advanceSites(epochMs);
+            advanceSites(epochMs, spec.isSamplerUsed);
         }
     }
 
-    /** Samples the events of all sites up to {@code epochMs}. No site may seal a cut meanwhile. */
-    public void advanceSites(long epochMs) {
-        IntStream.range(0, spec.samplerCount).parallel().forEach(samplerIndex -> {
-            for (int site = samplerIndex; site < sites.size(); site += spec.samplerCount) {
-                sites.get(site).advanceTo(epochMs);
-            }
-        });
+    /** Samples the events of the selected samplers' sites up to {@code epochMs}. No site may seal a cut meanwhile. */
+    public void advanceSites(long epochMs, IntPredicate isSamplerSelected) {
+        IntStream.range(0, spec.samplerCount)
+                .filter(isSamplerSelected)
+                .parallel()
+                .forEach(samplerIndex -> {
+                    for (int site = samplerIndex; site < sites.size(); site += spec.samplerCount) {
+                        sites.get(site).advanceTo(epochMs);
+                    }
+                });
     }
 
     public static String getSiteId(int siteIndex) {
@@ -93,6 +97,10 @@ public final class Traffic {
     /** Returns the time of the first event. */
     long getOriginEpochMs() {
         return startEpochMs - 1000L * spec.ageSeconds;
+    }
+
+    TrafficSpec.CutListener getCutListener() {
+        return spec.cutListener;
     }
 
     double getMinTailShare() {

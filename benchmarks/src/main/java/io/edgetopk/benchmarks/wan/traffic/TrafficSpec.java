@@ -3,9 +3,18 @@ package io.edgetopk.benchmarks.wan.traffic;
 import io.edgetopk.workload.stream.Workload;
 import io.edgetopk.workload.stream.WorkloadKind;
 import io.edgetopk.workload.stream.WorkloadSettings;
+import java.util.function.IntPredicate;
 
 /** The options of {@code edgetopk load} that describe the traffic, and how much of it is sampled key by key. */
 public final class TrafficSpec {
+    /** Is told of each cut before it is sealed. Sealing the same cuts of a sampler's sites in the same order gives the same counts. */
+    public interface CutListener {
+        CutListener NONE = (site, rankingName, windowStartMs, epochMs) -> {};
+
+        void handleCut(int site, String rankingName, long windowStartMs, long epochMs);
+    }
+
+    public CutListener cutListener = CutListener.NONE;
     public WorkloadKind kind = WorkloadKind.REGIONAL;
     public int siteCount = 400;
     public int eventsPerSecond = 200_000;
@@ -32,6 +41,9 @@ public final class TrafficSpec {
 
     /** How many sites can be sampled at once. Sites whose indexes are equal modulo this share a sampler. */
     public int samplerCount = 1;
+
+    /** The sites of the other samplers get no history. */
+    public IntPredicate isSamplerUsed = samplerIndex -> true;
 
     /** If positive, the clients are this many and equally active, which {@code load} cannot generate. */
     public int flatClientCount;
