@@ -57,7 +57,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--max-tracked-entries",
             paramLabel = "N",
             description = "Limit on the (site, key) entries of all rankings together; a ranking that needs more than"
-                    + " its share is blocked. Default: one for each 1,600 bytes of the heap, up to 4 million.")
+                    + " its share is blocked. Default: one for each 128 bytes of the heap, up to 48 million.")
     private int maxTrackedEntries =
             CoordinatorSettings.computeDefaultEntryLimit(Runtime.getRuntime().maxMemory());
 

@@ -10,10 +10,10 @@ import io.edgetopk.protocol.coordinator.state.EntryShares;
  */
 public record CoordinatorSettings(int k, boolean exactCounts, int maxTrackedEntries) {
     public static final int MAX_K = 10_000;
-    public static final int DEFAULT_MAX_TRACKED_ENTRIES = 4_000_000;
+    public static final int DEFAULT_MAX_TRACKED_ENTRIES = 48_000_000;
 
-    /** What an entry takes at most, with its share of the planner and a snapshot, if no two sites share a key. */
-    private static final int HEAP_BYTES_PER_ENTRY = 1600;
+    /** What an entry takes apart from its key, with its share of the planner and a snapshot. */
+    private static final int HEAP_BYTES_PER_ENTRY = 128;
 
     public CoordinatorSettings {
         if (k < 1 || k > MAX_K) {

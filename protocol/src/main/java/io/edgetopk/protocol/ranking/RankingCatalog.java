@@ -36,7 +36,7 @@ public record RankingCatalog(
     /** The id of the ranking that a new cluster has. */
     public static final int BUILT_IN_ID = 0;
 
-    public static final int MAX_RANKINGS = 64;
+    public static final int MAX_RANKINGS = 256;
 
     /** The limit with the internal entries. */
     public static final int MAX_ENTRIES = 2 * MAX_RANKINGS;

@@ -34,7 +34,8 @@ import org.slf4j.LoggerFactory;
 /** Accepts links from nodes of one role, and relays connections that start with the relay preamble. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of a close.
 public final class LinkServer {
-    public static final int MAX_CONNECTIONS = 20_000;
+    /** A link and a relayed one for each of 16,000 sites, and a reserve for those that are being replaced. */
+    public static final int MAX_CONNECTIONS = 40_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
     private static final int MAX_PORT_ATTEMPTS = 5;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated records of the sites. It takes each through its {@link SiteLifecycle}, and copies the result to the catalog. */
 public final class SiteRegistry {
-    /** With {@link Certificate#MAX_WATERMARK}, this keeps every sum of counts within a long. */
-    public static final int MAX_SITES = 8000;
+    /** Each site takes a link of every replica, and all of them report to one leader. */
+    public static final int MAX_SITES = 16_000;
 
     /** A {@link SiteRecord#lostBeforeMs} until {@link #finishChanges} has the time of the entry. */
     private static final long UNDATED_LOSS = Long.MAX_VALUE;
