@@ -1,0 +1,78 @@
+package io.edgetopk.site.storage;
+
+import io.edgetopk.protocol.site.ClockCorrection;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.Counts;
+import io.edgetopk.site.storage.count.RankingCounts;
+import io.edgetopk.site.storage.count.WindowDamage;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Logs what a leader tells the site, its rankings and the error of its clock, with the times for which each window is
+ * inexact as a result. The commit group must have no unwritten batch during a call.
+ */
+final class RegistrationWriter {
+    private final StoreState state;
+    private final Counts counts;
+    private final CommitGroup group;
+    private final FrameWriter frames;
+    private final StoreMaintenance maintenance;
+
+    /** What earlier processes have left for the first agreement of the clocks to judge. */
+    private BatchTimes recoveredTimes;
+
+    private ActiveProjections projections;
+
+    RegistrationWriter(StoreState state, CommitGroup group, FrameWriter frames, StoreMaintenance maintenance) {
+        this.state = state;
+        this.group = group;
+        this.frames = frames;
+        this.maintenance = maintenance;
+        counts = state.getCounts();
+        projections = ActiveProjections.collectFrom(counts.getRankings());
+        recoveredTimes = state.getBatchTimes();
+    }
+
+    ActiveProjections getProjections() {
+        return projections;
+    }
+
+    /** One frame has the registration and its gaps, so that no crash leaves an incomplete ranking unmarked. */
+    void saveRegistration(Registration registration, long toleranceMs) {
+        List<RankingCounts> previous = List.copyOf(counts.getRankings());
+        Map<Integer, WindowDamage> gaps =
+                new AdoptionGaps(state, group.getBatchTimes(), toleranceMs).findGaps(registration);
+        boolean isSaved = frames.trySaveRecord(output -> {
+            LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1);
+            gaps.forEach((number, damage) -> LogRecords.writeWindowDamage(output, number, damage));
+        });
+        if (!isSaved) {
+            return;
+        }
+        projections = ActiveProjections.collectFrom(counts.getRankings());
+        if (!counts.getRankings().containsAll(previous)) {
+            maintenance.handleRankingDeleted();
+        }
+    }
+
+    void saveClockCorrection(ClockCorrection received) {
+        ClockCorrection correction = recoveredTimes.extendCorrection(received);
+        recoveredTimes = BatchTimes.NONE;
+        group.markClockChecked();
+        // A group that waits for a mirror has its times already, and is not counted yet.
+        boolean hasUnappliedBatch = group.getEndWatermark() > state.getWatermark();
+        for (RankingCounts ranking : counts.getRankings()) {
+            ranking.findDamage(correction, hasUnappliedBatch).ifPresent(damage -> {
+                if (!frames.trySaveRecord(
+                        output -> LogRecords.writeWindowDamage(output, ranking.getNumber(), damage))) {
+                    ranking.addDamage(damage); // The next snapshot saves it.
+                }
+            });
+        }
+        var judged = new BatchTimes(state.getBatchTimes().checkedMs(), 0, 0);
+        if (!judged.equals(state.getBatchTimes())) {
+            frames.trySaveRecord(output -> LogRecords.writeBatchTimes(output, judged));
+        }
+    }
+}
