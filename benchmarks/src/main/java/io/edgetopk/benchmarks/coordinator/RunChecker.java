@@ -163,8 +163,10 @@ final class RunChecker {
                         site.lagMs(),
                         false,
                         0,
-                        1,
-                        Coverage.NO_WINDOW,
+                        site.first(),
+                        site.windowStart() == null
+                                ? Coverage.NO_WINDOW
+                                : site.windowStart().toEpochMilli(),
                         null,
                         0))
                 .toList();
@@ -179,7 +181,7 @@ final class RunChecker {
                 ranking,
                 sites,
                 List.of(),
-                null,
+                answer.total(),
                 null);
     }
 }
