@@ -204,6 +204,7 @@ final class TestCluster {
         Stamp stamp = new Stamp(term, nowMs, START_EPOCH_MS + nowMs + leaderEpochOffsetMs);
         byte[] snapshot = checksRestoredReplica ? coordinator.createSnapshot() : null;
         handleCoordinatorOutput(coordinator.handleCommitted(stamp, command, nowMs));
+        coordinator.checkInvariants();
         if (snapshot != null) {
             checkRestoredReplica(snapshot, stamp, command);
             logLines.add(stamp.term() + " " + stamp.monotonicMs() + " " + stamp.epochMs() + " "

@@ -256,15 +256,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** Returns the registered sites, in order of id. */
     public List<RegisteredSite> getSites() {
-        return state.sites.getAll().stream()
-                .map(site -> new RegisteredSite(
-                        site.id,
-                        site.getState(),
-                        site.isReachable(),
-                        site.getLogId() != 0,
-                        site.getStatus().clockOffsetMs(),
-                        site.getLabels()))
-                .toList();
+        return state.sites.describeAll();
+    }
+
+    /** For tests: see {@link ReplicatedState#checkInvariants}. */
+    public void checkInvariants() {
+        state.checkInvariants();
     }
 
     /** Returns the answer of the ranking {@code default}. */

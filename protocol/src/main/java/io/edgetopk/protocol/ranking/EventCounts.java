@@ -22,6 +22,10 @@ public record EventCounts(long counted, long skipped, long tooOld) {
         return new EventCounts(counted + other.counted, skipped + other.skipped, tooOld + other.tooOld);
     }
 
+    public EventCounts subtract(EventCounts other) {
+        return new EventCounts(counted - other.counted, skipped - other.skipped, tooOld - other.tooOld);
+    }
+
     public void write(BitWriter writer) {
         writer.writeUnsigned(counted, 24);
         writer.writeUnsigned(skipped);

@@ -240,6 +240,7 @@ final class SimulationContext implements ClusterObserver {
     @Override
     public void handleApplied(
             CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
+        protocol.checkInvariants();
         if (replica == cluster.getLog().getLeader()) {
             trace(() -> replica.getId() + " applies index=" + index + " term="
                     + entry.stamp().term());

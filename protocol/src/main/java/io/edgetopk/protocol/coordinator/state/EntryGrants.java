@@ -23,7 +23,7 @@ final class EntryGrants {
         int[] shares = rankings.stream().mapToInt(ranking -> ranking.entryShare).toArray();
         // A ranking without reachable sites is not due until one returns, and its share falls then.
         IntStream lostIndexes = IntStream.range(0, shares.length)
-                .filter(index -> rankings.get(index).sites.values().stream().noneMatch(RankedSite::isReachable));
+                .filter(index -> !rankings.get(index).getTable().hasReachableSite());
         IntStream.concat(IntStream.of(dueIndexes), lostIndexes)
                 .forEach(index -> shares[index] = Math.min(shares[index], fairShares[index]));
         long freeUnits = limit - sumReservedUnits(rankings, shares, false);
@@ -53,18 +53,11 @@ final class EntryGrants {
      * @param haveShrunk true to assume that the reachable sites have adopted it. An unreachable site keeps its entries.
      */
     private static long computeReservedUnits(RankingState ranking, int share, boolean haveShrunk) {
-        int siteCapacity = Limits.divideCapacity(share, ranking.countSharingSites());
-        long units = 0;
-        for (RankedSite site : ranking.sites.values()) {
-            int heldUnits = site.certificate.getCapacityUnits();
-            if (site.isReachable()) {
-                heldUnits = haveShrunk
-                        ? 0
-                        : Math.max(heldUnits, site.certificate.limits().capacity());
-            }
-            units += site.takesShare() ? Math.max(siteCapacity, heldUnits) : 0;
-        }
-        return units;
+        SiteTable table = ranking.getTable();
+        int siteCount = table.countSharingSites();
+        int siteCapacity = Limits.divideCapacity(share, siteCount);
+        return (long) siteCount * siteCapacity
+                + (haveShrunk ? table.sumUnreachableExcessUnits(siteCapacity) : table.sumExcessUnits(siteCapacity));
     }
 
     /** Returns the largest value in {@code min..max} that is accepted, by bisection, or {@code min} if none is. */

@@ -3,11 +3,14 @@ package io.edgetopk.protocol.coordinator.state;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sites that may have acknowledged events after a ranking's creation and before their adoption of it.
@@ -36,10 +39,13 @@ public final class LateAdoptions {
     /** By site id. */
     private final SortedMap<String, Adoption> adoptions = new TreeMap<>();
 
+    /** The sites of {@link #adoptions} that are not {@link Phase#ADOPTED}. Only those can change. */
+    private final SortedSet<String> pendingIds = new TreeSet<>();
+
     /** {@code absentWatermarks} are those that the catalog has kept for a rebuild. */
     LateAdoptions(Map<String, Long> absentWatermarks) {
         absentWatermarks.forEach(
-                (siteId, watermark) -> adoptions.put(siteId, new Adoption(Phase.ABSENT, watermark + 1, OPEN_END)));
+                (siteId, watermark) -> putAdoption(siteId, new Adoption(Phase.ABSENT, watermark + 1, OPEN_END)));
     }
 
     /** Returns the first position of the gap that an answer with this {@code first} and window has at the site, or {@link #NO_GAP}. */
@@ -58,8 +64,7 @@ public final class LateAdoptions {
         Map<String, Long> absentWatermarks = new TreeMap<>();
         for (RankedSite ranked : sites) {
             if (ranked.site.getMerge() == null) {
-                adoptions.put(
-                        ranked.getId(), new Adoption(Phase.EXPECTED, ranked.site.certifiedWatermark + 1, OPEN_END));
+                putAdoption(ranked.getId(), new Adoption(Phase.EXPECTED, ranked.site.certifiedWatermark + 1, OPEN_END));
                 if (!ranked.isReachable()) {
                     absentWatermarks.put(ranked.getId(), ranked.site.certifiedWatermark);
                 }
@@ -69,29 +74,31 @@ public final class LateAdoptions {
     }
 
     /** Call after each entry, before its answers are published. {@code timeMs} is an upper bound on the time. */
-    void update(Map<String, RankedSite> sites, LongSupplier timeMs) {
-        adoptions
-                .entrySet()
-                .removeIf(
-                        entry -> entry.getValue().phase() == Phase.EXPECTED && hasReported(sites.get(entry.getKey())));
-        adoptions.replaceAll((siteId, adoption) -> {
-            RankedSite site = sites.get(siteId);
-            if (adoption.phase() == Phase.ADOPTED || site == null) {
-                return adoption;
-            } else if (hasReported(site)) {
-                return new Adoption(Phase.ADOPTED, adoption.gapFirst(), timeMs.getAsLong());
+    void update(RankingState ranking, LongSupplier timeMs) {
+        for (String siteId : List.copyOf(pendingIds)) {
+            Adoption adoption = Objects.requireNonNull(adoptions.get(siteId));
+            RankedSite site = ranking.sites.get(siteId);
+            if (site == null) {
+                continue;
+            } else if (site.sequence > 0 && adoption.phase() == Phase.EXPECTED) {
+                adoptions.remove(siteId);
+                pendingIds.remove(siteId);
+            } else if (site.sequence > 0) {
+                putAdoption(siteId, new Adoption(Phase.ADOPTED, adoption.gapFirst(), timeMs.getAsLong()));
             } else if (site.site.getMerge() != null && adoption.endMs() == OPEN_END) {
-                return new Adoption(Phase.ABSENT, adoption.gapFirst(), timeMs.getAsLong());
+                putAdoption(siteId, new Adoption(Phase.ABSENT, adoption.gapFirst(), timeMs.getAsLong()));
+            } else if (!site.isReachable()) {
+                putAdoption(siteId, new Adoption(Phase.ABSENT, adoption.gapFirst(), adoption.endMs()));
             }
-            return site.isReachable() ? adoption : new Adoption(Phase.ABSENT, adoption.gapFirst(), adoption.endMs());
-        });
+            ranking.markChanged(site);
+        }
     }
 
     /** Call when {@code holderId} takes over the certificate of {@code siteId}. */
     void copyGap(String siteId, String holderId) {
         Adoption adoption = adoptions.get(siteId);
         if (adoption != null && adoption.phase() == Phase.ADOPTED) {
-            adoptions.put(holderId, adoption);
+            putAdoption(holderId, adoption);
         }
     }
 
@@ -106,14 +113,20 @@ public final class LateAdoptions {
 
     void read(BitReader reader) {
         adoptions.clear();
+        pendingIds.clear();
         for (int count = reader.readInt("adoption count"); count > 0; count--) {
-            adoptions.put(
+            putAdoption(
                     reader.readString(),
                     new Adoption(reader.readEnum(Phase.class), reader.readUnsigned(), reader.readLong()));
         }
     }
 
-    private static boolean hasReported(@Nullable RankedSite site) {
-        return site != null && site.getSequence() > 0;
+    private void putAdoption(String siteId, Adoption adoption) {
+        adoptions.put(siteId, adoption);
+        if (adoption.phase() == Phase.ADOPTED) {
+            pendingIds.remove(siteId);
+        } else {
+            pendingIds.add(siteId);
+        }
     }
 }

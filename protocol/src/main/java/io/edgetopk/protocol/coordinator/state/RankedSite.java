@@ -22,6 +22,9 @@ public final class RankedSite {
     /** The wall time since which {@link #isRetired} holds. Only calendar rankings record it. */
     long retiredAtMs = NOT_RETIRED;
 
+    /** Its row in the ranking's {@link SiteTable}, as of that table's last update. */
+    int row;
+
     RankedSite(SiteRecord site, RankingState ranking) {
         this.site = site;
         this.ranking = ranking;
@@ -95,5 +98,6 @@ public final class RankedSite {
     void endStream() {
         streamId = StreamId.NONE;
         sequence = 0;
+        ranking.markChanged(this);
     }
 }

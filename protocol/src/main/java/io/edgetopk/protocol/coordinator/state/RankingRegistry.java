@@ -129,9 +129,7 @@ public final class RankingRegistry {
             return limit;
         }
         long lostUnits = getAll().stream()
-                .flatMap(ranking -> ranking.sites.values().stream())
-                .filter(site -> !site.isReachable())
-                .mapToLong(site -> site.certificate.getCapacityUnits())
+                .mapToLong(ranking -> ranking.getTable().sumUnreachableExcessUnits(0))
                 .sum();
         return (int) Math.min(Integer.MAX_VALUE, Math.max(limit, lostUnits + limit / 2));
     }
@@ -148,7 +146,7 @@ public final class RankingRegistry {
         return expiryMs;
     }
 
-    /** Records a change that all rankings show. */
+    /** Makes every ranking due for verification. */
     void invalidateAll() {
         getAll().forEach(ranking -> ranking.needsVerification = true);
     }

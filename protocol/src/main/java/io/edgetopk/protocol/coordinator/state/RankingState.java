@@ -15,8 +15,12 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import io.edgetopk.protocol.ranking.EventCounts;
+import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +78,14 @@ public final class RankingState {
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
     private @Nullable Verifier cachedVerifier;
 
+    private final SiteTable table = new SiteTable(this);
+
+    /** The sums over the sites' certificates. */
+    private long entryCount;
+
+    private long capacityUnits;
+
+    private int watchedKeyCount;
     private RankingScope allScope = RankingScope.EMPTY;
     private RankingScope reachableScope = allScope;
 
@@ -147,16 +160,84 @@ public final class RankingState {
                 : certificate.getUnnamedBound(key, locators);
     }
 
-    long getEntryCount() {
+    SiteTable getTable() {
+        return table.update();
+    }
+
+    /** Call after a change of {@code site} or its record. */
+    void markChanged(RankedSite site) {
+        table.markChanged(site);
+    }
+
+    /** Call after a change of any number of sites. */
+    void markAllChanged() {
+        table.markAllChanged();
+    }
+
+    /** Derives what a snapshot omits. */
+    void finishRestore(CoordinatorSettings settings) {
+        entryCount = sumOverCertificates(certificate -> certificate.entries().size());
+        capacityUnits = sumOverCertificates(Certificate::getCapacityUnits);
+        verifyScopes(settings);
+    }
+
+    /** Throws {@link IllegalStateException} if a running total or the table differs from the sites. It reads every site. */
+    void checkInvariants() {
+        table.checkInvariants();
+        if (entryCount
+                        != sumOverCertificates(
+                                certificate -> certificate.entries().size())
+                || capacityUnits != sumOverCertificates(Certificate::getCapacityUnits)) {
+            throw new IllegalStateException("entryCount=" + entryCount + " or capacityUnits=" + capacityUnits
+                    + " of ranking id=" + id + " differs from its certificates");
+        }
+    }
+
+    private long sumOverCertificates(ToLongFunction<Certificate> getValue) {
         return sites.values().stream()
-                .mapToLong(site -> site.certificate.entries().size())
+                .map(site -> site.certificate)
+                .mapToLong(getValue)
                 .sum();
     }
 
+    private void setCertificate(RankedSite site, Certificate next) {
+        entryCount += next.entries().size() - site.certificate.entries().size();
+        capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
+        site.certificate = next;
+        markChanged(site);
+    }
+
+    private RankedSite addSite(SiteRecord site) {
+        markAllChanged();
+        return new RankedSite(site, this);
+    }
+
+    long getEntryCount() {
+        return entryCount;
+    }
+
     long getCapacityUnits() {
-        return sites.values().stream()
-                .mapToLong(site -> site.certificate.getCapacityUnits())
-                .sum();
+        return capacityUnits;
+    }
+
+    /** Returns the sum over the sites. A merged site has the counts of its directory, which can be later than its last status. */
+    public EventCounts sumEventCounts() {
+        EventCounts sum = getTable().getEventCountSum();
+        for (String siteId : allScope.mergedSites().merges().keySet()) {
+            RankedSite site = sites.get(siteId);
+            RegisteredMerge merge = site == null ? null : site.site.merge;
+            LogSummary.Ranking merged =
+                    merge == null ? null : merge.log().rankings().get(entry.getCountsId());
+            if (site != null && merged != null && !merged.equals(LogSummary.Ranking.UNKNOWN)) {
+                sum = sum.add(merged.eventCounts()).subtract(table.getEventCounts(site));
+            }
+        }
+        return sum;
+    }
+
+    /** Returns true once every reachable site that can report this ranking has done so. */
+    public boolean isAdopted() {
+        return getTable().haveReachableSitesReported();
     }
 
     /** Returns true if the site has yet to shrink its certificate to the ranking's share. */
@@ -168,24 +249,16 @@ public final class RankingState {
 
     /** Returns the number of sites among which the ranking's share is divided. */
     int countSharingSites() {
-        return (int) sites.values().stream().filter(RankedSite::takesShare).count();
+        return getTable().countSharingSites();
     }
 
     long computeEntryDemand(int k) {
-        int maxUnits = sites.values().stream()
-                .mapToInt(site -> site.certificate.getCapacityUnits())
-                .max()
-                .orElse(0);
-        return EntryShares.computeDemand(k, countSharingSites(), maxUnits);
+        return EntryShares.computeDemand(k, countSharingSites(), getTable().findMaxHeldUnits());
     }
 
+    /** Returns the length of one reachable site's watch list at the last verification. */
     public int getWatchedKeyCount() {
-        return reachableScope.sites().stream()
-                .limit(1)
-                .mapToInt(site -> (int) site.certificate.entries().stream()
-                        .filter(Entry::isWatched)
-                        .count())
-                .sum();
+        return watchedKeyCount;
     }
 
     /** Returns when a stale flag is next due to change. */
@@ -211,8 +284,9 @@ public final class RankingState {
     /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
     void resetSite(SiteRecord site) {
         if (sites.containsKey(site.id) || selectsSite(site)) {
-            RankedSite previous = sites.put(site.id, new RankedSite(site, this));
+            RankedSite previous = sites.put(site.id, addSite(site));
             if (previous != null) {
+                setCertificate(previous, Certificate.EMPTY);
                 getSite(site.id).retiredAtMs = previous.retiredAtMs;
             }
         }
@@ -223,10 +297,10 @@ public final class RankingState {
     void moveCertificate(SiteRecord site, SiteRecord holder) {
         RankedSite source = sites.get(site.id);
         if (source != null) {
-            RankedSite target = sites.computeIfAbsent(holder.id, siteId -> new RankedSite(holder, this));
-            target.certificate = source.certificate;
+            RankedSite target = sites.computeIfAbsent(holder.id, siteId -> addSite(holder));
+            setCertificate(target, source.certificate);
             target.retiredAtMs = source.retiredAtMs;
-            source.certificate = Certificate.EMPTY;
+            setCertificate(source, Certificate.EMPTY);
             dormantKeys.swapSites(site.id, holder.id);
             lateAdoptions.copyGap(site.id, holder.id);
         }
@@ -235,9 +309,10 @@ public final class RankingState {
     /** A site that is no longer selected lacks the counts, so it cannot continue its stream if it regains the labels. */
     void applyLabels(SiteRecord site, boolean hadUnknownLabels) {
         if (selectsSite(site)) {
-            sites.computeIfAbsent(site.id, siteId -> new RankedSite(site, this));
-        } else if (hadUnknownLabels) {
-            sites.remove(site.id);
+            markChanged(sites.computeIfAbsent(site.id, siteId -> addSite(site)));
+        } else if (hadUnknownLabels && sites.containsKey(site.id)) {
+            setCertificate(sites.remove(site.id), Certificate.EMPTY);
+            markAllChanged();
         } else if (sites.containsKey(site.id)) {
             getSite(site.id).endStream();
         }
@@ -262,7 +337,7 @@ public final class RankingState {
                 report.sequence() == 1,
                 step.diff().getReactivatedKeys(step.draft()),
                 step.diff().getDeactivatedKeys(step.draft()));
-        site.certificate = next;
+        setCertificate(site, next);
         site.streamId = report.streamId();
         site.sequence = report.sequence();
         site.sealedAtMs = Math.min(report.sealedAtMs(), monotonicMs);
@@ -276,22 +351,16 @@ public final class RankingState {
      * the other sites, each of which moves it only when its own clock and the leader's agree.
      */
     void expireLostSites() {
-        long windowStartMs = sites.values().stream()
-                .mapToLong(site -> site.certificate.coverage().windowStartMs())
-                .max()
-                .orElse(Coverage.NO_WINDOW);
-        expireLostSites(windowStartMs);
+        expireLostSites(getTable().findLatestWindowStartMs());
     }
 
     /** Returns true if the events of a lost site have expired, because they are all before {@code windowStartMs}. */
     boolean expireLostSites(long windowStartMs) {
         boolean hasExpired = false;
-        for (RankedSite site : sites.values()) {
+        for (RankedSite site : getTable().listUnreachableSites()) {
             Coverage coverage = site.certificate.coverage();
-            if (!site.isReachable()
-                    && coverage.windowStartMs() < coverage.windowEndMs()
-                    && coverage.windowEndMs() <= windowStartMs) {
-                site.certificate = site.certificate.expire();
+            if (coverage.windowStartMs() < coverage.windowEndMs() && coverage.windowEndMs() <= windowStartMs) {
+                setCertificate(site, site.certificate.expire());
                 site.sealedAtMs = RankedSite.UNKNOWN_TIME; // The site has not sealed a cut with this start.
                 site.endStream();
                 dormantKeys.removeHolder(site.getId());
@@ -307,15 +376,19 @@ public final class RankingState {
      * the limit for ever, so they go too.
      */
     private void removeOffsetsOfMergedSites() {
-        for (MergedSites.Merge merge : MergedSites.find(sites.values()).merges().values()) {
+        for (MergedSites.Merge merge : findMergedSites().merges().values()) {
             if (!merge.merged().isReachable()) {
                 merge.merged().endStream();
                 dormantKeys.removeHolder(merge.merged().getId());
                 if (!merge.merged().certificate.entries().isEmpty()) {
-                    merge.merged().certificate = merge.merged().certificate.withoutEntries();
+                    setCertificate(merge.merged(), merge.merged().certificate.withoutEntries());
                 }
             }
         }
+    }
+
+    private MergedSites findMergedSites() {
+        return MergedSites.find(getTable().listMergingSites());
     }
 
     /** Returns the logs that the site's certificate includes besides its own. */
@@ -369,6 +442,7 @@ public final class RankingState {
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
+        markAllChanged();
         publication.forgetSealTimes();
         reachablePublication.forgetSealTimes();
         prefixPublication.forgetSealTimes();
@@ -403,15 +477,18 @@ public final class RankingState {
         currentView.update(context.minVersion());
     }
 
-    void verifyScopes(CoordinatorSettings settings) {
+    private void verifyScopes(CoordinatorSettings settings) {
         // The settings have at least k entries, which can be more than the share.
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
-        MergedSites merged = MergedSites.find(sites.values());
-        List<RankedSite> counted = sites.values().stream()
-                .filter(site -> !merged.merges().containsKey(site.getId()))
-                .toList();
-        List<RankedSite> reachable =
-                counted.stream().filter(RankedSite::isReachable).toList();
+        MergedSites merged = findMergedSites();
+        BitSet countedRows = table.selectCountedRows(merged);
+        List<RankedSite> counted = table.listSites(countedRows);
+        List<RankedSite> reachable = table.listSites(table.selectReachableRows(countedRows));
+        watchedKeyCount = reachable.isEmpty()
+                ? 0
+                : (int) reachable.get(0).certificate.entries().stream()
+                        .filter(Entry::isWatched)
+                        .count();
         Verifier verifier = getVerifier();
         verifier.replaceAll(getCertificates(reachable));
         reachableScope = RankingScope.verify(reachable, merged, verifier, settings, siteCapacity);

@@ -156,11 +156,16 @@ public final class ReplicatedState {
         mayDefer &= !expireUnreportedWindows();
         recordRetirements();
         rankings.getAll()
-                .forEach(ranking ->
-                        ranking.lateAdoptions.update(ranking.sites, () -> clock.getLatestTimeMs(sites.getAll())));
+                .forEach(ranking -> ranking.lateAdoptions.update(ranking, () -> clock.getLatestTimeMs(sites.getAll())));
         rollbackCheck.releaseAnswersIfDue();
         publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
         return new Result(error, rejectedSites, outdatedSites);
+    }
+
+    /** Throws {@link IllegalStateException} if a value that is kept incrementally lacks a change. It reads every site of every ranking. */
+    public void checkInvariants() {
+        sites.checkInvariants();
+        rankings.getAll().forEach(RankingState::checkInvariants);
     }
 
     /** Makes the transitions that follow from the certificates and the catalog, and checks every site's record. */
@@ -185,7 +190,7 @@ public final class ReplicatedState {
             RankingState ranking = rankings.get(entry.id());
             boolean isMoving = window instanceof Window.Sliding
                     || (window instanceof Window.Calendar calendar && calendar.zoneRules() != null);
-            if (isMoving && ranking.sites.values().stream().noneMatch(RankedSite::isReachable)) {
+            if (isMoving && !ranking.getTable().hasReachableSite()) {
                 OptionalLong nowMs = clock.findPassedTimeMs(sites.getAll());
                 if (nowMs.isPresent() && ranking.expireLostSites(window.getStartMs(nowMs.getAsLong()))) {
                     ranking.needsVerification = true;
@@ -201,12 +206,11 @@ public final class ReplicatedState {
         for (RankingCatalog.Entry entry : rankings.catalog.entries()) {
             RankingState ranking = rankings.get(entry.id());
             if (ranking.needsVerification && entry.definition().window() instanceof Window.Calendar) {
-                for (RankedSite site : ranking.sites.values()) {
-                    if (!site.isRetired()) {
-                        site.retiredAtMs = RankedSite.NOT_RETIRED;
-                    } else if (site.retiredAtMs == RankedSite.NOT_RETIRED) {
-                        site.retiredAtMs = Math.min(site.site.endedAtMs, getLatestTimeMs());
-                    }
+                for (RankedSite site : ranking.getTable().listUndatedSites()) {
+                    site.retiredAtMs = site.isRetired()
+                            ? Math.min(site.site.endedAtMs, getLatestTimeMs())
+                            : RankedSite.NOT_RETIRED;
+                    ranking.markChanged(site);
                 }
             }
         }
@@ -216,7 +220,7 @@ public final class ReplicatedState {
      * Verification may wait for a later batch, but not beyond the time at which a stale flag is due.
      */
     private void publishRankings(boolean mayDefer, List<Integer> scheduledIds, long epochMs, ParallelRunner runner) {
-        boolean isRosterComplete = sites.getAll().stream().noneMatch(SiteRecord::isAwaited);
+        boolean isRosterComplete = sites.getAwaitedIds().isEmpty();
         // A rebuilt cluster learns its era from the sites, and any cluster its options from the first batch.
         boolean isEraKnown = isRosterComplete || hasEraQuorum();
         boolean mayPublish = clusterId != 0 && batchNumber > 0 && isEraKnown;
@@ -294,11 +298,12 @@ public final class ReplicatedState {
             } else if (site != null && update instanceof SetStatus change) {
                 sites.setStatus(site, change.status());
                 rollbackCheck.handleStatus(site);
+            } else if (site != null && update instanceof SetReachable change) {
+                sites.setReachable(site, change.reachable());
             } else {
-                if (!(update instanceof SetReachable)) {
-                    reports.applyReports();
-                }
+                reports.applyReports();
                 applySiteUpdate(update, site);
+                sites.markAllChanged();
                 rankings.invalidateAll();
             }
         }
@@ -316,8 +321,6 @@ public final class ReplicatedState {
                 && update instanceof ConfirmProcess process
                 && site.acceptsSession(process.generation())) {
             site.certifiedIncarnationId = process.incarnationId();
-        } else if (site != null && update instanceof SetReachable change) {
-            site.reachable = change.reachable();
         } else if (site != null && update instanceof Command.RegisterMerge merge) {
             merges.register(site, merge.source());
         }

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
 import io.edgetopk.protocol.ranking.SiteEntry;
@@ -127,6 +128,10 @@ public final class SiteRecord {
 
     public Set<Integer> getRetainedCountsIds() {
         return retainedCountsIds;
+    }
+
+    RegisteredSite describe() {
+        return new RegisteredSite(id, getState(), reachable, logId != 0, status.clockOffsetMs(), getLabels());
     }
 
     /** Omits what a site that can report tells a rebuilt cluster by itself, and a retirement that a receiver's reports repeat. */

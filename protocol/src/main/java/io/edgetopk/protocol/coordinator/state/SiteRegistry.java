@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.coordinator.log.Command.Open;
 import io.edgetopk.protocol.coordinator.state.SiteLifecycle.Event;
 import io.edgetopk.protocol.message.Message.SiteStatus;
@@ -17,9 +18,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +37,11 @@ public final class SiteRegistry {
 
     private final SortedMap<String, SiteRecord> sites = new TreeMap<>();
     private final Map<Long, SiteRecord> sitesByLogId = new HashMap<>();
+    private final SortedSet<String> awaitedIds = new TreeSet<>();
     private final RankingRegistry rankings;
+
+    /** The result of {@link #describeAll}, until a site changes. */
+    private @Nullable List<RegisteredSite> descriptions;
 
     /** The {@link VersionEra} of the versions that are published now. */
     int versionEra;
@@ -67,12 +75,41 @@ public final class SiteRegistry {
         return site == null ? null : site.merge;
     }
 
-    /** Returns the sites for which a rebuilt cluster still waits. */
+    /** Returns the sites for which a rebuilt cluster still waits, in order of id. */
     public List<String> getAwaitedIds() {
-        return getAll().stream()
-                .filter(SiteRecord::isAwaited)
-                .map(site -> site.id)
-                .toList();
+        return List.copyOf(awaitedIds);
+    }
+
+    /** Returns the sites in order of id, for any thread. */
+    public List<RegisteredSite> describeAll() {
+        if (descriptions == null) {
+            descriptions = getAll().stream().map(SiteRecord::describe).toList();
+        }
+        return descriptions;
+    }
+
+    /** Call after a change of any number of records. {@link #setStatus} and {@link #setReachable} need no call. */
+    void markAllChanged() {
+        descriptions = null;
+        rankings.getAll().forEach(RankingState::markAllChanged);
+    }
+
+    /** Throws {@link IllegalStateException} if a derived value differs from the records. It reads every site. */
+    void checkInvariants() {
+        if (!describeAll().equals(getAll().stream().map(SiteRecord::describe).toList())
+                || getAll().stream().anyMatch(site -> site.isAwaited() != awaitedIds.contains(site.id))) {
+            throw new IllegalStateException(
+                    "the descriptions or awaitedIds=" + awaitedIds + " lack a change of a site");
+        }
+    }
+
+    void setReachable(SiteRecord site, boolean isReachable) {
+        site.reachable = isReachable;
+        descriptions = null;
+        for (RankingState ranking : rankings.getAll()) {
+            Optional.ofNullable(ranking.sites.get(site.id)).ifPresent(ranking::markChanged);
+        }
+        rankings.invalidateAll();
     }
 
     /** Returns the sites of a rebuild's roster that have not connected. Each may be the only one that has saved a merge. */
@@ -99,6 +136,7 @@ public final class SiteRegistry {
     void add(SiteRecord site) {
         site.checkInvariants();
         sites.put(site.id, site);
+        setLifecycle(site, site.lifecycle);
         setLogId(site, site.logId);
     }
 
@@ -108,7 +146,7 @@ public final class SiteRegistry {
         if (!sites.containsKey(siteId) && sites.size() < MAX_SITES) {
             var site = new SiteRecord(siteId);
             SiteEntry entry = rankings.catalog.sites().get(siteId);
-            site.lifecycle = initial;
+            setLifecycle(site, initial);
             site.generation = entry == null ? 1 : entry.generation();
             site.lostBeforeMs = entry == null ? SiteEntry.NO_LOSS : entry.lostBeforeMs();
             sites.put(siteId, site);
@@ -168,6 +206,10 @@ public final class SiteRegistry {
     void setStatus(SiteRecord site, SiteStatus status) {
         SiteStatus previous = site.status;
         site.status = status.labels() == null ? status.withLabels(previous.labels()) : status;
+        if (status.clockOffsetMs() != previous.clockOffsetMs()
+                || !Objects.equals(site.status.labels(), previous.labels())) {
+            descriptions = null;
+        }
         SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>(status.eventCounts());
         for (RankingState ranking : rankings.getAll()) {
             ranking.applyLabels(site, previous.labels() == null);
@@ -331,7 +373,7 @@ public final class SiteRegistry {
     void applyEvent(SiteRecord site, Event event) {
         SiteLifecycle next = site.lifecycle.getNext(event);
         if (next != site.lifecycle) {
-            site.lifecycle = next;
+            setLifecycle(site, next);
             recordChange();
         }
     }
@@ -358,6 +400,7 @@ public final class SiteRegistry {
         }
         rankings.catalog = rankings.catalog.withSites(changed);
         hasChanges = false;
+        markAllChanged();
     }
 
     /** Returns how each ranking counts the log of {@code site} through a receiver, if it does. */
@@ -382,6 +425,16 @@ public final class SiteRegistry {
 
     private void recordChange() {
         hasChanges = true;
+        markAllChanged();
         rankings.invalidateAll();
+    }
+
+    private void setLifecycle(SiteRecord site, SiteLifecycle lifecycle) {
+        site.lifecycle = lifecycle;
+        if (site.isAwaited()) {
+            awaitedIds.add(site.id);
+        } else {
+            awaitedIds.remove(site.id);
+        }
     }
 }

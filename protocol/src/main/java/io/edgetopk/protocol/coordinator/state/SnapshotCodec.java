@@ -78,7 +78,7 @@ public final class SnapshotCodec {
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
             readRanking(reader, ranking, state.sites.getAll());
-            ranking.verifyScopes(state.rankings.getSettings(entry));
+            ranking.finishRestore(state.rankings.getSettings(entry));
         }
         reader.skipToByteBoundary();
         state.rankings.deleted.readSnapshot(reader);
