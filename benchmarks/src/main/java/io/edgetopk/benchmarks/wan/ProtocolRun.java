@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -51,6 +52,7 @@ final class ProtocolRun implements ClusterObserver {
     private final Scenario scenario;
     private final long seed;
     private final Consumer<String> trace;
+    private final BiConsumer<SimulatedRaftLog.Entry, CoordinatorProtocol> entryListener;
     private final Scheduler scheduler = new Scheduler();
     private final ComputationModel computation;
     private final Set<Host> coordinatorHosts = new HashSet<>();
@@ -66,10 +68,20 @@ final class ProtocolRun implements ClusterObserver {
     private CoordinatorNode leader;
 
     private ProtocolStatistics statistics;
-    private long checkedLogIndex;
+    private long checkedLogIndex = -1;
 
     /** {@code trace} receives one line for each simulated second, and one for each link that the protocol closes. */
     ProtocolRun(Scenario scenario, long seed, Consumer<String> trace) {
+        this(scenario, seed, trace, (entry, protocol) -> {});
+    }
+
+    /** {@code entryListener} gets each entry of the log once, with the leader's state after it. */
+    ProtocolRun(
+            Scenario scenario,
+            long seed,
+            Consumer<String> trace,
+            BiConsumer<SimulatedRaftLog.Entry, CoordinatorProtocol> entryListener) {
+        this.entryListener = entryListener;
         this.scenario = scenario;
         this.seed = seed;
         this.trace = trace;
@@ -311,11 +323,12 @@ final class ProtocolRun implements ClusterObserver {
     @Override
     public void handleApplied(
             CoordinatorNode replica, CoordinatorProtocol protocol, long index, SimulatedRaftLog.Entry entry) {
-        if (replica != cluster.getLog().getLeader() || index <= checkedLogIndex || monitors.isEmpty()) {
+        if (replica != cluster.getLog().getLeader() || index <= checkedLogIndex) {
             return;
         }
         leader = replica;
         checkedLogIndex = index;
+        entryListener.accept(entry, protocol);
         Map<String, RankingStatus> rankings = protocol.getRankings();
         monitors.forEach((name, monitor) -> {
             RankingStatus status = rankings.get(name);
