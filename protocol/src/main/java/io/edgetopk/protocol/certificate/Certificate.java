@@ -1,27 +1,12 @@
 package io.edgetopk.protocol.certificate;
 
-import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
-
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
-import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
-import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
 import io.edgetopk.protocol.codec.MalformedDataException;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A site's complete statement about the counts of one ranking at one cut. Immutable. It states that:
+ * A site's complete statement about the counts of one ranking at one cut. It states that:
  *
  * <ol>
  *   <li>an entry's count is within {@link #getGuardWidth} of {@link #getEstimate}. For a locator that count is an upper
@@ -35,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * estimate[a] + slack}, it says that the adjusted count of {@code a} is at least that of {@code b}.
  *
  * <p>Both ends derive the next certificate with {@link #adopt} and {@link #apply}, so they stay identical.
+ *
+ * <p>A certificate never changes. If it was derived with a {@link RowPool}, as at the coordinator, its entries can be read
+ * only until the last {@link #releaseEntries}. Their number and keys, and all other components, stay readable.
  *
  * @param progressPerTick the usual progress in a tick, or 0 while the site is idle
  * @param expiredShare the {@link FixedPointRatio} of the total that has expired since the previous certificate
@@ -143,10 +131,7 @@ public record Certificate(
 
     /** Returns the part of the estimate that was subtracted for the panes that expired since the last certificate. */
     double getExpectedExpiry(Entry entry) {
-        if (expiredShare == 0) {
-            return FixedPointRatio.toDouble(expiredShare) * getEstimate(entry);
-        }
-        return getExpiryShare(entry) * getExpiredWeight();
+        return expiredShare == 0 ? 0 : getExpiryShare(entry) * getExpiredWeight();
     }
 
     /** Returns the key's expected share of the weight that expires next. */
@@ -245,17 +230,6 @@ public record Certificate(
         return getGrowthPerTick(entry) + getExpectedExpiry(entry) >= Estimator.MIN_DUE_EVENTS * entry.dispersion();
     }
 
-    BitSet findDueIndexes() {
-        EntryList list = getEntryList();
-        BitSet indexes = new BitSet(list.size());
-        for (int index = 0; index < list.size(); index++) {
-            if (isCountDue(list.get(index))) {
-                indexes.set(index);
-            }
-        }
-        return indexes;
-    }
-
     public long getLowerBound(Entry entry) {
         return getLowerBound(getEstimate(entry), getGuardWidth(entry));
     }
@@ -287,9 +261,38 @@ public record Certificate(
         return getEntryList().getKeys();
     }
 
-    /** Returns the hash code of the key at {@code index}, without loading that key. */
+    /** Returns the hash code of the key at {@code index}. */
     public int getKeyHash(int index) {
-        return getEntryList().getKeyHash(index);
+        return getEntryList().getKey(index).hashCode();
+    }
+
+    /** Returns a view to {@link Entry#moveTo move} over the entries, of which there may be none. */
+    public Entry createEntryView() {
+        return getEntryList().createView();
+    }
+
+    /** Adds a reference to the entries, which keeps them readable until the matching {@link #releaseEntries}. */
+    public void retainEntries() {
+        getEntryList().retain();
+    }
+
+    /** Gives up a reference: one from {@link #retainEntries}, or the one that a decoded certificate starts with. */
+    public void releaseEntries() {
+        getEntryList().release();
+    }
+
+    /** Returns an equal certificate whose entries stay readable. */
+    public Certificate copy() {
+        return new Certificate(
+                coverage,
+                progressPerTick,
+                expiredShare,
+                planEpoch,
+                limits,
+                backlog,
+                nextHandle,
+                getEntryList().copy(RowPool.NONE),
+                digest);
     }
 
     /** Returns the capacity that the entries take. */
@@ -323,46 +326,7 @@ public record Certificate(
 
     /** Returns a draft with the rules of {@code plan}. A draft states nothing until {@link #apply} completes it. */
     public Certificate adopt(Plan plan) {
-        Map<Key, Integer> handles = findHandles(plan.newKeys());
-        List<Entry> appended = new ArrayList<>();
-        int[] newKeyHandles = new int[plan.newKeys().size()];
-        for (int index = 0; index < newKeyHandles.length; index++) {
-            newKeyHandles[index] = handles.computeIfAbsent(plan.newKeys().get(index), key -> {
-                int handle = nextHandle + appended.size();
-                appended.add(Entry.createUnreported(handle, key, SlackLevel.LOCAL));
-                return handle;
-            });
-        }
-        EntryList extended = getEntryList().splice(new BitSet(), appended);
-        IntUnaryOperator resolveHandle = reference -> reference < 0 ? newKeyHandles[-1 - reference] : reference;
-        List<EntryList.RuleChange> changes = new ArrayList<>();
-        long newDigest = Estimator.extendDigest(digest, plan.newKeys().hashCode());
-        for (Plan.Assignment assignment : plan.assignments()) {
-            Rule rule = assignment.rule();
-            int index = extended.findIndex(resolveHandle.applyAsInt(assignment.reference()));
-            int predecessor = resolveHandle.applyAsInt(rule.predecessor());
-            int slack = rule.slack();
-            if (predecessor != Rule.NO_PREDECESSOR && extended.findIndex(predecessor) < 0) {
-                predecessor = Rule.NO_PREDECESSOR;
-                slack = 0;
-            }
-            if (index >= 0) {
-                changes.add(new EntryList.RuleChange(index, new Rule(rule.guard(), predecessor, slack)));
-                for (int value : new int[] {index, rule.guard(), predecessor, slack}) {
-                    newDigest = Estimator.extendDigest(newDigest, value);
-                }
-            }
-        }
-        return new Certificate(
-                coverage,
-                progressPerTick,
-                expiredShare,
-                planEpoch + 1,
-                plan.limits() == null ? limits : plan.limits(),
-                backlog,
-                nextHandle + appended.size(),
-                clearAnchorErrors(extended.withRules(changes), changes),
-                newDigest);
+        return new CertificateEditor(this, RowPool.NONE).adopt(plan).getDraft();
     }
 
     /**
@@ -371,23 +335,16 @@ public record Certificate(
      * @throws MalformedDataException if {@code next} cannot follow this certificate's coverage
      */
     public Certificate advanceTo(Coverage next, long newProgressPerTick) {
-        next.checkFollows(coverage);
-        long expired = coverage.getExpiredUntil(next);
-        long share = FixedPointRatio.divide((double) expired, (double) (next.total() + expired));
-        EntryList list = getEntryList();
-        EntryList advanced = list.withAnchors(
-                IntStream.range(0, share == 0 ? 0 : list.size()).toArray(),
-                index -> Estimator.subtractExpired(list.get(index), next.progress(), expired, share));
-        return new Certificate(
-                next, newProgressPerTick, share, planEpoch, limits, backlog, nextHandle, advanced, digest);
+        return new CertificateEditor(this, RowPool.NONE)
+                .advanceTo(next, newProgressPerTick)
+                .getDraft();
     }
 
-    /** Returns {@code entry} of this draft, anchored at {@code count}. */
+    /** Returns a copy of {@code entry} of this draft, anchored at {@code count}. */
     public Entry anchorEntry(Entry entry, long count) {
-        if (!entry.isReported()) {
-            return Estimator.startEntry(entry, coverage, count, 0);
-        }
-        return Estimator.updateEntry(entry, this, count);
+        Entry anchored = entry.copy();
+        Estimator.anchorEntry(anchored, this, count);
+        return anchored;
     }
 
     /**
@@ -397,108 +354,10 @@ public record Certificate(
      * @throws MalformedDataException if the diff does not fit this certificate
      */
     public Certificate apply(CertificateDiff diff) {
-        long total = coverage.total();
-        checkRange("raisedBorder", diff.backlog().raisedBorder(), 0, total);
-        checkRange("dormantExcess", diff.backlog().dormantExcess(), 0, total);
-        long newDigest = digest;
-        BitSet removed = new BitSet();
-        diff.evictedIndexes().forEach(removed::set);
-        for (IndexedCount deactivation : diff.deactivations()) {
-            removed.set(deactivation.index());
-            newDigest = Estimator.extendDigest(newDigest, checkRange("offset", deactivation.count(), 0, total));
-        }
-        List<IndexedCount> exactCounts = diff.exactCounts();
-        int[] anchoredIndexes =
-                exactCounts.stream().mapToInt(IndexedCount::index).toArray();
-        EntryList anchored = getEntryList()
-                .withAnchors(
-                        anchoredIndexes,
-                        position -> anchorEntry(
-                                getEntryList().get(anchoredIndexes[position]),
-                                checkRange("count", exactCounts.get(position).count(), 0, total)));
-        for (int index : anchoredIndexes) {
-            newDigest = anchored.get(index).addToDigest(newDigest);
-        }
-        List<Entry> appended = createEntries(diff.addedKeys(), diff.reactivations());
-        for (Entry entry : appended) {
-            newDigest = entry.addToDigest(newDigest + entry.key().hashCode());
-        }
-        EntryList updated = anchored.splice(removed, appended);
-        checkRange("entry count", updated.size(), 0, 2L * Limits.MAX_CAPACITY);
-        for (long value : new long[] {
-            watermark(), coverage.progress(), total, progressPerTick, getPlannedBorder(), removed.hashCode()
-        }) {
-            newDigest = Estimator.extendDigest(newDigest, value);
-        }
-
-        return new Certificate(
-                coverage,
-                progressPerTick,
-                expiredShare,
-                planEpoch,
-                limits,
-                diff.backlog(),
-                nextHandle + appended.size(),
-                updated,
-                newDigest);
-    }
-
-    /** A rounded count must be reported again if a round asks for it at the same cut. */
-    private EntryList clearAnchorErrors(EntryList list, List<EntryList.RuleChange> changes) {
-        int[] indexes = changes.stream()
-                .mapToInt(EntryList.RuleChange::index)
-                .filter(index -> list.get(index).errorWidth() > 0)
-                .toArray();
-        return list.withAnchors(
-                indexes,
-                position -> list.get(indexes[position])
-                        .withDetails(list.get(indexes[position]).expiryShare(), 0));
-    }
-
-    private List<Entry> createEntries(List<AddedKey> addedKeys, List<IndexedCount> reactivations) {
-        Map<Integer, Long> offsets = new HashMap<>();
-        reactivations.forEach(reactivation -> offsets.put(reactivation.index() - entries.size(), reactivation.count()));
-        Map<Key, Integer> handles =
-                findHandles(addedKeys.stream().map(AddedKey::key).toList());
-        List<Entry> created = new ArrayList<>();
-        for (AddedKey added : addedKeys) {
-            int handle = nextHandle + created.size();
-            if (handles.put(added.key(), handle) != null) {
-                throw new MalformedDataException("the report adds a key that is tracked already");
-            }
-            created.add(Estimator.startEntry(
-                    Entry.createUnreported(
-                            handle, added.key(), added.requested() ? SlackLevel.EXACT : SlackLevel.LOCAL),
-                    coverage,
-                    checkRange("count", added.count(), 0, coverage.total()),
-                    added.rising() ? estimateRisingSlope(added.count(), offsets.get(created.size())) : 0));
-        }
-        return created;
-    }
-
-    /** One tick ago the key was somewhere below the border, and more probably near it, or at its {@code offset}. */
-    private long estimateRisingSlope(long count, @Nullable Long offset) {
-        // The first event beyond an offset says nothing about the rate.
-        double growth = offset != null
-                ? count - offset - 1.0
-                : count - Estimator.RISING_START_SHARE * Math.min(count, getPlannedBorder());
-        return Math.max(1, FixedPointRatio.divide(growth, (double) progressPerTick));
-    }
-
-    /** Returns a mutable map with the handle of each of {@code keys} that has an entry. */
-    private Map<Key, Integer> findHandles(List<Key> keys) {
-        Map<Key, Integer> handles = new HashMap<>();
-        if (!keys.isEmpty()) {
-            Set<Key> keySet = new HashSet<>(keys);
-            IntSet hashes = IntOpenHashSet.toSet(keys.stream().mapToInt(Key::hashCode));
-            EntryList list = getEntryList();
-            for (int index = 0; index < list.size(); index++) {
-                if (hashes.contains(list.getKeyHash(index)) && keySet.contains(list.getKey(index))) {
-                    handles.put(list.getKey(index), list.getHandle(index));
-                }
-            }
-        }
-        return handles;
+        ExactCounts counts = new ExactCounts();
+        counts.reset(diff.exactCounts().size());
+        diff.exactCounts().forEach(exact -> counts.add(exact.index(), exact.count(), /* isDue= */ false));
+        return new CertificateEditor(this, RowPool.NONE).apply(diff, counts).getDraft();
     }
 
     /** Two counts never differ by more than the largest total, so the limit changes no statement. */

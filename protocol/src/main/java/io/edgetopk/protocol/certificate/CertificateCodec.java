@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -12,7 +14,7 @@ import java.util.function.Supplier;
  */
 public final class CertificateCodec {
     /** The orders of the exponential Golomb codes: about the typical width of each value. */
-    private static final int PROGRESS_ORDER = 30;
+    private static final int PROGRESS_ORDER = 12;
 
     private static final int COUNT_ORDER = 16;
     private static final int SLOPE_ORDER = 36;
@@ -28,10 +30,12 @@ public final class CertificateCodec {
         PlanCodec.writeLimits(writer, certificate.limits());
         DiffLayout.writeBacklog(writer, certificate.backlog(), Certificate.EMPTY);
         writer.writeUnsigned(certificate.nextHandle());
-        writer.writeList(certificate.entries(), entry -> {
-            writer.writeUnsigned(entry.handle());
-            keyWriter.accept(entry.key());
-            writer.writeUnsigned(entry.anchorProgress(), PROGRESS_ORDER);
+        writer.writeList(certificate.getKeys(), keyWriter);
+        Entry entry = certificate.createEntryView();
+        for (int index = 0, previousHandle = 0; index < certificate.entries().size(); index++) {
+            writer.writeUnsigned(entry.moveTo(index).handle() - previousHandle);
+            previousHandle = entry.handle();
+            writer.writeSigned(certificate.coverage().progress() - entry.anchorProgress(), PROGRESS_ORDER);
             writer.writeSigned(entry.anchorCount(), COUNT_ORDER);
             writer.writeUnsigned(entry.slope(), SLOPE_ORDER);
             PlanCodec.writeRule(writer, entry.getRule(), entry.handle());
@@ -45,10 +49,15 @@ public final class CertificateCodec {
                             >> Entry.SHARE_SHIFT,
                     0);
             writer.writeUnsigned(entry.errorWidth());
-        });
+        }
     }
 
     public static Certificate readCertificate(BitReader reader, Supplier<Key> keyReader) {
+        return readCertificate(reader, keyReader, RowPool.NONE);
+    }
+
+    /** The result has one reference to its entries. */
+    public static Certificate readCertificate(BitReader reader, Supplier<Key> keyReader, RowPool pool) {
         Coverage coverage = CoverageCodec.readCoverage(reader);
         long expiredShare = reader.readUnsigned();
         long digest = reader.readLong();
@@ -60,7 +69,7 @@ public final class CertificateCodec {
                 PlanCodec.readLimits(reader),
                 DiffLayout.readBacklog(reader, Certificate.EMPTY),
                 reader.readInt("nextHandle"),
-                reader.readList(() -> readEntry(reader, coverage.weighted(), keyReader)),
+                readEntries(reader, coverage, keyReader, pool),
                 digest);
     }
 
@@ -96,27 +105,31 @@ public final class CertificateCodec {
         return digest;
     }
 
-    private static Entry readEntry(BitReader reader, boolean weighted, Supplier<Key> keyReader) {
-        int handle = reader.readInt("handle");
-        Key key = keyReader.get();
-        long anchorProgress = reader.readUnsigned(PROGRESS_ORDER);
-        long anchorCount = reader.readSigned(COUNT_ORDER);
-        long slope = reader.readUnsigned(SLOPE_ORDER);
-        Rule rule = PlanCodec.readRule(reader, handle, 0);
-        return new Entry(
-                handle,
-                key,
-                anchorProgress,
-                anchorCount,
-                slope,
-                reader.readInt("exactAllowance", 0, Estimator.EXACT_REPORT_ALLOWANCE),
-                weighted ? Float.intBitsToFloat((int) reader.readBits(Integer.SIZE)) : 1,
-                weighted ? reader.readInt("dispersionSampleCount", 0, Estimator.DISPERSION_SAMPLE_COUNT) : 0,
-                Float.intBitsToFloat(
-                        Float.floatToIntBits(Entry.UNKNOWN_SHARE) - ((int) reader.readSigned(0) << Entry.SHARE_SHIFT)),
-                reader.readInt("errorWidth", 0, Long.SIZE - 1),
-                rule.guard(),
-                rule.predecessor(),
-                rule.slack());
+    private static EntryList readEntries(BitReader reader, Coverage coverage, Supplier<Key> keyReader, RowPool pool) {
+        EntryList entries = EntryList.create(reader.readList(keyReader).toArray(Key[]::new), pool);
+        Entry entry = entries.createView();
+        for (int index = 0, handle = 0; index < entries.size(); index++) {
+            handle += reader.readInt("handle gap", 0, Integer.MAX_VALUE - handle);
+            long anchorProgress = coverage.progress() - reader.readSigned(PROGRESS_ORDER);
+            long anchorCount = reader.readSigned(COUNT_ORDER);
+            long slope = checkRange("slope", reader.readUnsigned(SLOPE_ORDER), 0, FixedPointRatio.ONE);
+            Rule rule = PlanCodec.readRule(reader, handle, 0);
+            entry.moveTo(index).setUnreported(handle, rule.guard());
+            entry.setRule(rule.guard(), rule.predecessor(), rule.slack());
+            entry.setEstimate(
+                    anchorProgress,
+                    anchorCount,
+                    slope,
+                    reader.readInt("exactAllowance", 0, Estimator.EXACT_REPORT_ALLOWANCE),
+                    coverage.weighted() ? Float.intBitsToFloat((int) reader.readBits(Integer.SIZE)) : 1,
+                    coverage.weighted()
+                            ? reader.readInt("dispersionSampleCount", 0, Estimator.DISPERSION_SAMPLE_COUNT)
+                            : 0);
+            entry.setDetails(
+                    Float.intBitsToFloat(Float.floatToIntBits(Entry.UNKNOWN_SHARE)
+                            - ((int) reader.readSigned(0) << Entry.SHARE_SHIFT)),
+                    1L << reader.readInt("errorWidth", 0, Long.SIZE - 1) >>> 1);
+        }
+        return entries;
     }
 }

@@ -50,12 +50,17 @@ public record CertificateDiff(
 
     /** Returns the key and the offset of each of {@link #deactivations}. {@code draft} is what this diff applies to. */
     public List<KeyCount> getDeactivatedKeys(Certificate draft) {
-        return resolveKeys(deactivations, draft.getKeys());
+        return resolveKeys(deactivations, draft);
     }
 
     /** Returns the key and the old offset of each of {@link #reactivations}. */
     public List<KeyCount> getReactivatedKeys(Certificate draft) {
-        return resolveKeys(reactivations, draft.getKeys());
+        return resolveKeys(reactivations, draft);
+    }
+
+    /** Returns the update to {@code certificate}, which is this diff applied to {@code draft}. */
+    CertificateUpdate createUpdate(Certificate draft, Certificate certificate) {
+        return new CertificateUpdate(certificate, getReactivatedKeys(draft), getDeactivatedKeys(draft));
     }
 
     boolean changesKeys() {
@@ -66,7 +71,11 @@ public record CertificateDiff(
                 && reactivations.isEmpty());
     }
 
-    private List<KeyCount> resolveKeys(List<IndexedCount> counts, List<Key> keys) {
+    private List<KeyCount> resolveKeys(List<IndexedCount> counts, Certificate draft) {
+        if (counts.isEmpty()) {
+            return List.of();
+        }
+        List<Key> keys = draft.getKeys();
         return counts.stream()
                 .map(count -> new KeyCount(
                         count.index() < keys.size()

@@ -3,9 +3,13 @@ package io.edgetopk.protocol.certificate;
 /** The values that a report can give for an entry: its estimate plus any number of steps, within {@code 0..total}. */
 record CountGrid(long estimate, long step, long total) {
     static CountGrid of(Certificate draft, Entry entry) {
+        return of(draft, entry, draft.getRoundingError(entry));
+    }
+
+    static CountGrid of(Certificate draft, Entry entry, long roundingError) {
         return new CountGrid(
                 draft.getEstimate(entry),
-                Math.max(1, 2 * draft.getRoundingError(entry)),
+                Math.max(1, 2 * roundingError),
                 draft.coverage().total());
     }
 

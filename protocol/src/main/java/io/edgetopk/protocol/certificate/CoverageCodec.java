@@ -43,8 +43,9 @@ final class CoverageCodec {
         writeChange(writer, base.coverage(), draft.coverage(), knownRecordCount);
     }
 
-    /** Returns {@code base} advanced to the cut of a report. */
-    static Certificate readAdvance(BitReader reader, Certificate base, long knownRecordCount) {
+    /** Advances {@code editor} to the cut of a report. */
+    static void readAdvance(BitReader reader, CertificateEditor editor, long knownRecordCount) {
+        Certificate base = editor.getDraft();
         long progressPerTick = reader.readBoolean()
                 ? checkRange("progressPerTick", reader.readUnsigned(PROGRESS_PER_TICK_ORDER), 0, Coverage.MAX_PROGRESS)
                 : base.progressPerTick();
@@ -52,7 +53,7 @@ final class CoverageCodec {
                 ? knownRecordCount
                 : progressPerTick + reader.readSigned(DiffCodec.getOrder(progressPerTick >> LOAD_NOISE_BITS));
         long progress = base.coverage().progress() + added;
-        return base.advanceTo(readChange(reader, base.coverage(), progress, knownRecordCount), progressPerTick);
+        editor.advanceTo(readChange(reader, base.coverage(), progress, knownRecordCount), progressPerTick);
     }
 
     private static void writeChange(BitWriter writer, Coverage base, Coverage next, long knownRecordCount) {

@@ -1,18 +1,16 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.RangeCoder;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * The encoding of a report's diffs, each relative to the certificate that it extends. A report has:
@@ -31,7 +29,11 @@ public final class DiffCodec {
      * @param base the previous certificate, after it has adopted the plans
      * @param draft the same, advanced to the diff's cut
      */
-    public record Step(Certificate base, Certificate draft, CertificateDiff diff, Certificate certificate) {}
+    public record Step(Certificate base, Certificate draft, CertificateDiff diff, Certificate certificate) {
+        public CertificateUpdate toUpdate() {
+            return diff.createUpdate(draft, certificate);
+        }
+    }
 
     private DiffCodec() {}
 
@@ -48,52 +50,38 @@ public final class DiffCodec {
         long recordCount = 0;
         for (Step step : steps) {
             layouts.add(DiffLayout.write(writer, step, recordCount, keys, accounts.apply(layouts.size())));
-            recordCount = countRecords(step.base(), step.draft());
+            recordCount = layouts.get(layouts.size() - 1).countRecords();
         }
-        writer.writeBits(computeDigest(steps), getMinCheckWidth(layouts) + writer.getPaddingWidth());
+        int digest = 0;
+        for (Step step : steps) {
+            digest = addToDigest(digest, step.certificate());
+        }
+        writer.writeBits(digest, getMinCheckWidth(layouts) + writer.getPaddingWidth());
         RangeCoder.Encoder encoder = new RangeCoder.Encoder();
-        List<SharedIncrements> groups = new ArrayList<>();
+        DueCountCoder dueCounts = new DueCountCoder();
+        dueCounts.startReport(layouts);
         for (int index = 0; index < steps.size(); index++) {
             DiffLayout layout = layouts.get(index);
             long start = Math.round(encoder.getBitCount());
-            int dueCount = layout.codeDueCounts(encoder, groups);
+            dueCounts.codeCounts(encoder, index);
             Cause cause = layout.draft.expiredShare() > 0 ? Cause.EXPIRY : Cause.EXACT_COUNT;
-            accounts.apply(index).addBits(cause, Math.round(encoder.getBitCount()) - start, dueCount);
+            accounts.apply(index)
+                    .addBits(cause, Math.round(encoder.getBitCount()) - start, layout.counts.getDueCount());
         }
         writer.writeTrailingBytes(encoder.finish());
         return new Payload(writer.toByteArray(), keys);
     }
 
-    /**
-     * Decodes a report's diffs and applies them to {@code bases}.
-     *
-     * @param interners gives, for the index of a base, what returns the instance to keep of each added key
-     * @throws MalformedDataException if the report is invalid, or the site has derived another certificate
-     */
-    public static List<Step> decode(
+    /** Like {@link DiffDecoder#decode}, for {@code bases} that have adopted their plans. The results are immutable. */
+    public static List<CertificateUpdate> decode(
             List<Certificate> bases, Payload payload, IntFunction<UnaryOperator<Key>> interners) {
-        BitReader reader = new BitReader(payload.bytes());
-        Iterator<Key> keys = payload.keys().iterator();
-        List<DiffLayout> layouts = new ArrayList<>();
-        long recordCount = 0;
-        for (Certificate base : bases) {
-            DiffLayout layout = DiffLayout.read(reader, base, recordCount, keys, interners.apply(layouts.size()));
-            layouts.add(layout);
-            recordCount = countRecords(base, layout.draft);
-        }
-        int checkWidth = getMinCheckWidth(layouts) + reader.getPaddingWidth();
-        long checkBits = reader.readBits(checkWidth);
-        RangeCoder decoder = new RangeCoder.Decoder(reader.readTrailingBytes());
-        List<SharedIncrements> groups = new ArrayList<>();
-        layouts.forEach(layout -> layout.codeDueCounts(decoder, groups));
-        List<Step> steps = layouts.stream().map(DiffLayout::createStep).toList();
-        if (checkBits != (computeDigest(steps) & ((1 << checkWidth) - 1))) {
-            throw new MalformedDataException("the site's certificate has another digest: the stream has diverged");
-        } else if (keys.hasNext()) {
-            throw new MalformedDataException("the report names more keys than it adds");
-        }
-        reader.checkEnd();
-        return steps;
+        return new DiffDecoder(RowPool.NONE)
+                .decode(
+                        IntStream.range(0, bases.size())
+                                .mapToObj(index ->
+                                        new DiffDecoder.Base(bases.get(index), List.of(), interners.apply(index)))
+                                .toList(),
+                        payload);
     }
 
     /** Returns the order of the exponential Golomb code for values near {@code typicalValue}. */
@@ -101,17 +89,16 @@ public final class DiffCodec {
         return Math.max(0, Long.SIZE - 1 - Long.numberOfLeadingZeros(typicalValue));
     }
 
-    private static long countRecords(Certificate base, Certificate draft) {
-        return draft.watermark() - base.watermark();
+    static int addToDigest(int digest, Certificate certificate) {
+        return 31 * digest + CertificateCodec.computeDigest(certificate);
     }
 
-    private static int computeDigest(List<Step> steps) {
-        return steps.stream()
-                .mapToInt(step -> CertificateCodec.computeDigest(step.certificate()))
-                .reduce(0, (first, second) -> 31 * first + second);
-    }
-
-    private static int getMinCheckWidth(List<DiffLayout> layouts) {
-        return layouts.stream().anyMatch(DiffLayout::hasCounts) ? Byte.SIZE : 0;
+    static int getMinCheckWidth(List<DiffLayout> layouts) {
+        for (DiffLayout layout : layouts) {
+            if (layout.hasCounts()) {
+                return Byte.SIZE;
+            }
+        }
+        return 0;
     }
 }

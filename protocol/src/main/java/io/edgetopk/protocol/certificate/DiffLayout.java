@@ -9,10 +9,8 @@ import io.edgetopk.protocol.certificate.DiffCodec.Step;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
-import io.edgetopk.protocol.codec.RangeCoder;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -28,22 +26,22 @@ final class DiffLayout {
     /** Indexes cluster among the largest keys, so the typical gap is the mean divided by this. */
     private static final long GAP_CLUSTERING = 3;
 
+    /** The entries of {@code base} may have been overwritten by those of {@code draft}. */
+    final Certificate base;
+
     final Certificate draft;
 
-    private final Certificate base;
+    /** When read, the due counts are 0 until {@link DueCountCoder} has decoded them. */
+    final ExactCounts counts;
 
-    /** When read, its exact counts lack the due ones. */
+    /** When read, it has no exact counts. */
     private final CertificateDiff diff;
 
-    private final int[] dueIndexes;
-    private final long[] dueCounts;
-
-    private DiffLayout(Certificate base, Certificate draft, CertificateDiff diff, int[] dueIndexes, long[] dueCounts) {
+    private DiffLayout(Certificate base, Certificate draft, CertificateDiff diff, ExactCounts counts) {
         this.base = base;
         this.draft = draft;
         this.diff = diff;
-        this.dueIndexes = dueIndexes;
-        this.dueCounts = dueCounts;
+        this.counts = counts;
     }
 
     /**
@@ -69,40 +67,43 @@ final class DiffLayout {
         writer.accountBits(account, Cause.ENTRY_CHANGE, diff.evictedIndexes().size());
         List<Integer> violations = new ArrayList<>();
         List<IndexedCount> packed = new ArrayList<>();
-        List<IndexedCount> due = new ArrayList<>();
+        ExactCounts counts = new ExactCounts();
+        counts.reset(diff.exactCounts().size());
         for (IndexedCount exact : diff.exactCounts()) {
             Entry entry = entries.get(exact.index());
             boolean isDue = draft.isCountDue(entry);
-            (isDue && entry.isReported() ? due : packed).add(exact);
+            counts.add(exact.index(), exact.count(), isDue && entry.isReported());
+            if (!isDue || !entry.isReported()) {
+                packed.add(exact);
+            }
             if (!isDue) {
                 violations.add(exact.index());
             }
         }
         writeIndexes(writer, violations, entries.size());
-        CountCodec counts = new CountCodec(draft);
-        packed.forEach(exact -> counts.writeCount(writer, entries.get(exact.index()), exact.count()));
+        CountCodec codec = new CountCodec(draft);
+        packed.forEach(exact -> codec.writeCount(writer, entries.get(exact.index()), exact.count()));
         writer.accountBits(account, Cause.REPAIR, packed.size());
-        return new DiffLayout(
-                step.base(),
-                draft,
-                diff,
-                due.stream().mapToInt(IndexedCount::index).toArray(),
-                due.stream().mapToLong(IndexedCount::count).toArray());
+        return new DiffLayout(step.base(), draft, diff, counts);
     }
 
-    /** Reads a diff, and takes its added keys from {@code keys}. */
+    /** Reads a diff into {@code counts} and the result, advances {@code editor} to its cut, and takes its added keys from {@code keys}. */
     static DiffLayout read(
             BitReader reader,
-            Certificate base,
+            CertificateEditor editor,
             long previousRecordCount,
             Iterator<Key> keys,
-            UnaryOperator<Key> interner) {
-        Certificate draft = CoverageCodec.readAdvance(reader, base, previousRecordCount);
+            UnaryOperator<Key> interner,
+            ExactCounts counts) {
+        Certificate base = editor.getDraft();
+        CoverageCodec.readAdvance(reader, editor, previousRecordCount);
+        Certificate draft = editor.getDraft();
         EntryList entries = draft.getEntryList();
         boolean changesKeys = reader.readBoolean();
         Backlog backlog = changesKeys ? readBacklog(reader, base) : Backlog.NONE;
-        BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet();
-        List<Integer> evicted = removed.stream().boxed().toList();
+        BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet(0);
+        List<Integer> evicted =
+                removed.isEmpty() ? List.of() : removed.stream().boxed().toList();
         List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
@@ -115,68 +116,55 @@ final class DiffLayout {
                     .forEach(index -> reactivations.add(new IndexedCount(
                             index, reader.readUnsigned(DiffCodec.getOrder(draft.getPlannedBorder())))));
         }
-        BitSet reported = readIndexes(reader, entries.size());
-        BitSet due = draft.findDueIndexes();
-        reported.or(due);
-        reported.andNot(removed);
-        List<IndexedCount> packed = new ArrayList<>();
-        IntArrayList dueIndexes = new IntArrayList();
-        CountCodec counts = new CountCodec(draft);
-        for (int index = reported.nextSetBit(0); index >= 0; index = reported.nextSetBit(index + 1)) {
-            if (due.get(index) && entries.get(index).isReported()) {
-                dueIndexes.add(index);
-            } else {
-                packed.add(new IndexedCount(index, counts.readCount(reader, entries.get(index))));
-            }
-        }
+        readCounts(reader, draft, removed, counts);
         CertificateDiff diff = new CertificateDiff(
                 draft.coverage(),
                 draft.progressPerTick(),
                 backlog,
                 evicted,
-                packed,
+                List.of(),
                 added,
                 deactivations,
                 reactivations);
-        return new DiffLayout(base, draft, diff, dueIndexes.toIntArray(), new long[dueIndexes.size()]);
+        return new DiffLayout(base, draft, diff, counts);
     }
 
     boolean hasCounts() {
-        return dueIndexes.length > 0
-                || !diff.exactCounts().isEmpty()
-                || !diff.addedKeys().isEmpty();
+        return counts.size() > 0 || !diff.addedKeys().isEmpty();
     }
 
-    /** Returns the number of due counts. {@code groups} has the increments of the report's earlier diffs. */
-    int codeDueCounts(RangeCoder coder, List<SharedIncrements> groups) {
-        SharedIncrements shared = SharedIncrements.findOrAdd(groups, base.coverage(), draft.coverage());
-        new DueCountCoder(base, draft, shared).codeCounts(coder, dueIndexes, dueCounts);
-        return dueIndexes.length;
+    long getAddedProgress() {
+        return draft.coverage().progress() - base.coverage().progress();
     }
 
-    /** Applies a diff that has been read, once its due counts are decoded. */
-    Step createStep() {
-        List<IndexedCount> counts = new ArrayList<>(diff.exactCounts().size() + dueIndexes.length);
-        int position = 0;
-        for (IndexedCount packed : diff.exactCounts()) {
-            for (; position < dueIndexes.length && dueIndexes[position] < packed.index(); position++) {
-                counts.add(new IndexedCount(dueIndexes[position], dueCounts[position]));
+    long countRecords() {
+        return draft.watermark() - base.watermark();
+    }
+
+    /** Applies a diff that has been read with {@code editor}, once its due counts are decoded. */
+    CertificateUpdate applyTo(CertificateEditor editor) {
+        return diff.createUpdate(draft, editor.apply(diff, counts).finish());
+    }
+
+    private static void readCounts(BitReader reader, Certificate draft, BitSet removed, ExactCounts counts) {
+        int entryCount = draft.entries().size();
+        BitSet repaired = readIndexes(reader, entryCount);
+        CountCodec codec = new CountCodec(draft);
+        Entry entry = draft.createEntryView();
+        counts.reset(entryCount);
+        int nextRepaired = repaired.nextSetBit(0);
+        for (int index = 0; index < entryCount; index++) {
+            boolean isDue = draft.isCountDue(entry.moveTo(index));
+            if (index == nextRepaired) {
+                nextRepaired = repaired.nextSetBit(index + 1);
+            } else if (!isDue) {
+                continue;
             }
-            counts.add(packed);
+            if (!removed.get(index)) {
+                boolean isPacked = !isDue || !entry.isReported();
+                counts.add(index, isPacked ? codec.readCount(reader, entry) : 0, !isPacked);
+            }
         }
-        for (; position < dueIndexes.length; position++) {
-            counts.add(new IndexedCount(dueIndexes[position], dueCounts[position]));
-        }
-        CertificateDiff complete = new CertificateDiff(
-                diff.coverage(),
-                diff.progressPerTick(),
-                diff.backlog(),
-                diff.evictedIndexes(),
-                counts,
-                diff.addedKeys(),
-                diff.deactivations(),
-                diff.reactivations());
-        return new Step(base, draft, complete, draft.apply(complete));
     }
 
     /** A tie key that equals that of {@code base} takes one bit. */
@@ -285,7 +273,7 @@ final class DiffLayout {
 
     private static BitSet readIndexes(BitReader reader, int indexLimit) {
         int indexCount = reader.readInt("index count", 0, indexLimit);
-        BitSet indexes = new BitSet();
+        BitSet indexes = new BitSet(indexCount == 0 ? 0 : indexLimit);
         long index = -1;
         for (int remaining = indexCount; remaining > 0; remaining--) {
             index += 1 + reader.readUnsigned(getGapOrder(indexLimit, indexCount));

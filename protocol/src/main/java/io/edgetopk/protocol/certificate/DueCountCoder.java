@@ -1,11 +1,14 @@
 package io.edgetopk.protocol.certificate;
 
-import io.edgetopk.protocol.certificate.SharedIncrements.Increment;
 import io.edgetopk.protocol.codec.Distributions;
 import io.edgetopk.protocol.codec.RangeCoder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The arithmetic code of one ranking's due counts in a report. It serves both directions. */
+/** The arithmetic code of the due counts of a report. It serves both directions, and one report after another. */
 final class DueCountCoder {
     /** From this code on, a Poisson code gives the count itself. */
     private static final long FIRST_ESCAPE = 1024;
@@ -13,52 +16,121 @@ final class DueCountCoder {
     /** Traffic that is this much noisier than Poisson's takes the normal code, whose scale adapts. */
     private static final double MAX_POISSON_SCALE = 1.5;
 
-    private final Certificate draft;
-    private final long baseProgress;
-    private final SharedIncrements shared;
-    private final ScaleFactor scaleFactor = new ScaleFactor();
+    /** The diffs of the report. Those that cover the same events form a group. */
+    private List<DiffLayout> layouts = List.of();
 
-    DueCountCoder(Certificate base, Certificate draft, SharedIncrements shared) {
-        this.draft = draft;
-        this.shared = shared;
-        baseProgress = base.coverage().progress();
+    /** The group of each diff, and the first and last diff of each group. */
+    private final IntArrayList groupIndexes = new IntArrayList();
+
+    private final IntArrayList firstDiffIndexes = new IntArrayList();
+    private final IntArrayList lastDiffIndexes = new IntArrayList();
+
+    /** By group. Later reports reuse the instances. */
+    private final List<SharedIncrements> groups = new ArrayList<>();
+
+    /** For the diff that is being coded: the number of each count's increment. */
+    private int[] incrementNumbers = IntArrays.EMPTY_ARRAY;
+
+    void startReport(List<DiffLayout> newLayouts) {
+        layouts = newLayouts;
+        groupIndexes.clear();
+        firstDiffIndexes.clear();
+        lastDiffIndexes.clear();
+        for (int index = 0; index < layouts.size(); index++) {
+            groupIndexes.add(findOrAddGroup(index));
+            lastDiffIndexes.set(groupIndexes.getInt(index), index);
+        }
     }
 
-    /** Codes {@code counts}, those of the entries at {@code indexes}. A decoder fills that array. */
-    void codeCounts(RangeCoder coder, int[] indexes, long[] counts) {
-        EntryList entries = draft.getEntryList();
-        Increment[] increments = new Increment[indexes.length];
+    /** Codes the due counts of the diff at {@code diffIndex}, after those of the earlier diffs. A decoder sets them. */
+    void codeCounts(RangeCoder coder, int diffIndex) {
+        DiffLayout layout = layouts.get(diffIndex);
+        ExactCounts counts = layout.counts;
+        int groupIndex = groupIndexes.getInt(diffIndex);
+        SharedIncrements shared = groups.get(groupIndex);
+        boolean usesIncrements = chooseIncrements(coder, layout, shared);
+        boolean sharesIncrements = diffIndex < lastDiffIndexes.getInt(groupIndex) && layout.draft.expiredShare() == 0;
+        ScaleFactor scaleFactor = new ScaleFactor();
+        Entry entry = layout.draft.createEntryView();
+        for (int position = 0; position < counts.size(); position++) {
+            if (!counts.isDue(position)) {
+                continue;
+            }
+            int number = incrementNumbers[position];
+            long count = codeCount(
+                    coder,
+                    layout,
+                    entry.moveTo(counts.getIndex(position)),
+                    usesIncrements && number != SharedIncrements.NONE ? shared : null,
+                    number,
+                    scaleFactor,
+                    counts.getCount(position));
+            counts.setCount(position, count);
+            if (sharesIncrements && number == SharedIncrements.NONE && isAnchoredAtBase(layout, entry)) {
+                shared.add(
+                        entry.key(),
+                        count - entry.anchorCount(),
+                        layout.draft.getRoundingError(entry) + entry.getAnchorError());
+            }
+        }
+    }
+
+    private int findOrAddGroup(int diffIndex) {
+        for (int index = 0; index < firstDiffIndexes.size(); index++) {
+            if (SharedIncrements.coversSameEvents(
+                    layouts.get(firstDiffIndexes.getInt(index)), layouts.get(diffIndex))) {
+                return index;
+            }
+        }
+        if (groups.size() == firstDiffIndexes.size()) {
+            groups.add(new SharedIncrements());
+        }
+        groups.get(firstDiffIndexes.size()).clear();
+        firstDiffIndexes.add(diffIndex);
+        lastDiffIndexes.add(diffIndex);
+        return firstDiffIndexes.size() - 1;
+    }
+
+    /** Fills {@link #incrementNumbers}, and codes whether those increments predict the counts. */
+    private boolean chooseIncrements(RangeCoder coder, DiffLayout layout, SharedIncrements shared) {
+        ExactCounts counts = layout.counts;
+        incrementNumbers = IntArrays.grow(incrementNumbers, counts.size(), 0);
+        Entry entry = layout.draft.createEntryView();
         boolean hasIncrements = false;
         double savedError = 0;
-        for (int position = 0; position < indexes.length; position++) {
-            Entry entry = entries.get(indexes[position]);
-            Increment increment = entry.anchorProgress() == baseProgress ? shared.find(entry.key()) : null;
-            if (increment != null) {
-                increments[position] = increment;
+        for (int position = 0; position < counts.size(); position++) {
+            entry.moveTo(counts.getIndex(position));
+            int number = counts.isDue(position) && isAnchoredAtBase(layout, entry)
+                    ? shared.find(entry.key())
+                    : SharedIncrements.NONE;
+            incrementNumbers[position] = number;
+            if (number != SharedIncrements.NONE) {
                 hasIncrements = true;
-                savedError += (double) Math.abs(counts[position] - draft.getEstimate(entry))
-                        - Math.abs(counts[position] - predictCount(entry, increment));
+                long count = counts.getCount(position);
+                savedError += (double) Math.abs(count - layout.draft.getEstimate(entry))
+                        - Math.abs(count - predictCount(layout.draft, entry, shared.getWeight(number)));
             }
         }
         // Another key field can have the same keys and the same total, but other counts.
-        boolean usesIncrements = hasIncrements && coder.codeBits(savedError >= 0 ? 1 : 0, 1) == 1;
-        for (int position = 0; position < indexes.length; position++) {
-            Entry entry = entries.get(indexes[position]);
-            counts[position] = codeCount(coder, entry, usesIncrements ? increments[position] : null, counts[position]);
-            if (entry.anchorProgress() == baseProgress && draft.expiredShare() == 0 && increments[position] == null) {
-                shared.add(
-                        entry.key(),
-                        new Increment(
-                                counts[position] - entry.anchorCount(),
-                                draft.getRoundingError(entry) + entry.getAnchorError()));
-            }
-        }
+        return hasIncrements && coder.codeBits(savedError >= 0 ? 1 : 0, 1) == 1;
     }
 
-    private long codeCount(RangeCoder coder, Entry entry, @Nullable Increment increment, long count) {
-        CountGrid grid = CountGrid.of(draft, entry);
+    /** {@code shared} is null unless its increment {@code number} predicts the count. */
+    private static long codeCount(
+            RangeCoder coder,
+            DiffLayout layout,
+            Entry entry,
+            @Nullable SharedIncrements shared,
+            int number,
+            ScaleFactor scaleFactor,
+            long count) {
+        Certificate draft = layout.draft;
+        long roundingError = draft.getRoundingError(entry);
         double growth = Estimator.getExpectedGrowth(entry, draft);
-        if (increment == null && growth < Distributions.MAX_POISSON_MEAN && isEventCount(entry, grid)) {
+        if (shared == null
+                && growth < Distributions.MAX_POISSON_MEAN
+                && roundingError == 0
+                && isEventCount(layout, entry, scaleFactor)) {
             long gained = count - entry.anchorCount();
             long code = Distributions.codePoisson(
                     coder, gained < FIRST_ESCAPE && gained >= 0 ? gained : FIRST_ESCAPE + count, growth);
@@ -67,12 +139,15 @@ final class DueCountCoder {
                     Math.sqrt(Estimator.getGrowthVariance(entry, growth)));
             return code < FIRST_ESCAPE ? entry.anchorCount() + code : code - FIRST_ESCAPE;
         }
-        double roundingError = increment == null ? 0 : (double) (increment.error() + entry.getAnchorError()) / 2;
+        CountGrid grid = CountGrid.of(draft, entry, roundingError);
+        double sharedError = shared == null ? 0 : (double) (shared.getError(number) + entry.getAnchorError()) / 2;
         double variance = Estimator.getExpiryVariance(entry, draft)
-                + (increment == null ? Estimator.getGrowthVariance(entry, growth) : roundingError * roundingError);
+                + (shared == null ? Estimator.getGrowthVariance(entry, growth) : sharedError * sharedError);
         double deviation = Math.sqrt(variance) / grid.step();
-        long predictedSteps = increment == null ? 0 : (predictCount(entry, increment) - grid.estimate()) / grid.step();
-        boolean isNoisy = increment == null || draft.expiredShare() > 0;
+        long predictedSteps = shared == null
+                ? 0
+                : (predictCount(draft, entry, shared.getWeight(number)) - grid.estimate()) / grid.step();
+        boolean isNoisy = shared == null || draft.expiredShare() > 0;
         long residual = Distributions.codeNormal(
                 coder, grid.toSteps(count) - predictedSteps, deviation * (isNoisy ? scaleFactor.getValue() : 1));
         if (isNoisy) {
@@ -81,16 +156,19 @@ final class DueCountCoder {
         return grid.toCount(predictedSteps + residual);
     }
 
-    /** Returns true if the count is the anchor plus a number of events. */
-    private boolean isEventCount(Entry entry, CountGrid grid) {
-        return !draft.coverage().weighted()
-                && grid.step() == 1
-                && draft.expiredShare() == 0
-                && entry.anchorProgress() == baseProgress
+    /** Returns true if a count that is not rounded is the anchor plus a number of events. */
+    private static boolean isEventCount(DiffLayout layout, Entry entry, ScaleFactor scaleFactor) {
+        return !layout.draft.coverage().weighted()
+                && layout.draft.expiredShare() == 0
+                && isAnchoredAtBase(layout, entry)
                 && scaleFactor.getValue() < MAX_POISSON_SCALE;
     }
 
-    private long predictCount(Entry entry, Increment increment) {
-        return draft.clampCount(entry.anchorCount() + increment.weight());
+    private static boolean isAnchoredAtBase(DiffLayout layout, Entry entry) {
+        return entry.anchorProgress() == layout.base.coverage().progress();
+    }
+
+    private static long predictCount(Certificate draft, Entry entry, long increment) {
+        return draft.clampCount(entry.anchorCount() + increment);
     }
 }

@@ -5,100 +5,72 @@ import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable list of entries in ascending order of handle, stored by column. The coordinator scans every entry of
- * every site in each tick, and with one object an entry that scan waits for memory. A changed copy shares the columns
- * that stay the same.
+ * A certificate's entries in ascending order of handle: a column of keys, which never changes and is shared between
+ * lists, and a buffer of primitive rows. Only the {@link CertificateEditor} that has created a list changes its rows.
+ *
+ * <p>A buffer from a {@link RowPool} is counted: its list starts with one reference, and the last {@link #release}
+ * recycles it. A missing release only leaves the buffer to the garbage collector.
  */
 final class EntryList extends AbstractList<Entry> implements RandomAccess {
-    private static final int ANCHOR_FIELDS = 4;
-    private static final int RULE_FIELDS = 2;
+    private static final EntryList EMPTY = create(new Key[0], RowPool.NONE);
 
-    /** Where the last field of an anchor has its parts, below the dispersion and above the allowance. */
-    private static final int SAMPLE_COUNT_SHIFT = 5;
-
-    private static final int ERROR_SHIFT = 8;
-    private static final int SHARE_SHIFT = 14;
-    private static final EntryList EMPTY =
-            new EntryList(new int[0], new Key[0], new int[0], new int[0], new long[0], 0);
-
-    private final int[] handles;
     private final Key[] keys;
-
-    /** A search by these does not load each key. */
-    private final int[] keyHashes;
-
-    /** For each entry: predecessor, then guard and slack. */
-    private final int[] rules;
-
-    /** For each entry: progress, count, slope, and then the other parts of the estimate. */
-    private final long[] anchors;
-
     private final int capacityUnits;
+    private final RowPool pool;
+    private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    /** A new rule for the entry at {@code index}. */
-    record RuleChange(int index, Rule rule) {}
+    /** Null once it is recycled, or has passed to the result of {@link #splice}. */
+    private long @Nullable [] words;
 
-    private EntryList(int[] handles, Key[] keys, int[] keyHashes, int[] rules, long[] anchors, int capacityUnits) {
-        this.handles = handles;
+    private EntryList(Key[] keys, int capacityUnits, RowPool pool, long[] words) {
         this.keys = keys;
-        this.keyHashes = keyHashes;
-        this.rules = rules;
-        this.anchors = anchors;
         this.capacityUnits = capacityUnits;
+        this.pool = pool;
+        this.words = words;
+    }
+
+    /** Returns a list of {@code keys}, whose rows the caller must overwrite. */
+    static EntryList create(Key[] keys, RowPool pool) {
+        int capacityUnits = 0;
+        for (Key key : keys) {
+            capacityUnits += Limits.getCapacityUnits(key);
+        }
+        return new EntryList(keys, capacityUnits, pool, pool.takeBuffer(keys.length));
     }
 
     static EntryList copyOf(List<Entry> entries) {
-        return entries instanceof EntryList list ? list : EMPTY.splice(new BitSet(), entries);
+        if (entries instanceof EntryList list) {
+            return list;
+        } else if (entries.isEmpty()) {
+            return EMPTY;
+        }
+        EntryList list = create(entries.stream().map(Entry::key).toArray(Key[]::new), RowPool.NONE);
+        for (int index = 0; index < entries.size(); index++) {
+            list.get(index).copyFrom(entries.get(index));
+        }
+        return list;
     }
 
     @Override
     public int size() {
-        return handles.length;
+        return keys.length;
     }
 
     @Override
     public Entry get(int index) {
-        int widths = rules[RULE_FIELDS * index + 1];
-        int offset = ANCHOR_FIELDS * index;
-        int parts = (int) anchors[offset + 3];
-        return new Entry(
-                handles[index],
-                keys[index],
-                anchors[offset],
-                anchors[offset + 1],
-                anchors[offset + 2],
-                parts & ((1 << SAMPLE_COUNT_SHIFT) - 1),
-                Float.intBitsToFloat((int) (anchors[offset + 3] >> Integer.SIZE)),
-                (parts & ((1 << ERROR_SHIFT) - 1)) >> SAMPLE_COUNT_SHIFT,
-                Float.intBitsToFloat(parts >>> SHARE_SHIFT << Entry.SHARE_SHIFT),
-                (parts & ((1 << SHARE_SHIFT) - 1)) >> ERROR_SHIFT,
-                widths >> SlackLevel.BITS,
-                rules[RULE_FIELDS * index],
-                widths & ((1 << SlackLevel.BITS) - 1));
+        return createView().moveTo(Objects.checkIndex(index, keys.length));
     }
 
-    /** Unlike the inherited iterator, this one calls {@link #get} directly, so that its result need not be allocated. */
-    @Override
-    public Iterator<Entry> iterator() {
-        return new Iterator<>() {
-            private int index;
-
-            @Override
-            public boolean hasNext() {
-                return index < handles.length;
-            }
-
-            @Override
-            public Entry next() {
-                return get(index++);
-            }
-        };
+    /** Returns a view to {@link Entry#moveTo move} over the entries. The list may be empty. */
+    Entry createView() {
+        return new Entry(keys, getWords(), 0);
     }
 
     List<Key> getKeys() {
@@ -107,14 +79,6 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
 
     Key getKey(int index) {
         return keys[index];
-    }
-
-    int getKeyHash(int index) {
-        return keyHashes[index];
-    }
-
-    int getHandle(int index) {
-        return handles[index];
     }
 
     /** Returns true if both lists derive from one without a change of keys. */
@@ -128,86 +92,80 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
 
     /** Returns the index of the entry with {@code handle}, or -1. */
     int findIndex(int handle) {
-        return handle == Rule.NO_PREDECESSOR ? -1 : Math.max(-1, Arrays.binarySearch(handles, handle));
+        if (handle == Rule.NO_PREDECESSOR || keys.length == 0) {
+            return -1;
+        }
+        // The search has no branch that depends on the handles, because that would be mispredicted half of the time.
+        Entry entry = createView();
+        int index = 0;
+        for (int length = keys.length; length > 1; length -= length / 2) {
+            int excess = entry.moveTo(index + length / 2).handle() - handle;
+            index += ((excess - 1) >> (Integer.SIZE - 1)) & (length / 2);
+        }
+        return entry.moveTo(index).handle() == handle ? index : -1;
     }
 
-    /** Returns a copy in which each entry at {@code indexes} has the estimate that {@code update} gives for its position there. */
-    EntryList withAnchors(int[] indexes, IntFunction<Entry> update) {
-        if (indexes.length == 0) {
-            return this;
-        }
-        EntryList copy = new EntryList(handles, keys, keyHashes, rules, anchors.clone(), capacityUnits);
-        for (int position = 0; position < indexes.length; position++) {
-            copy.setAnchor(indexes[position], update.apply(position));
-        }
+    /** Returns an equal list with a buffer from {@code targetPool}. */
+    EntryList copy(RowPool targetPool) {
+        EntryList copy = new EntryList(keys, capacityUnits, targetPool, targetPool.takeBuffer(keys.length));
+        System.arraycopy(getWords(), 0, copy.getWords(), 0, Entry.WORD_COUNT * keys.length);
         return copy;
     }
 
-    EntryList withRules(List<RuleChange> changes) {
-        if (changes.isEmpty()) {
-            return this;
-        }
-        EntryList copy = new EntryList(handles, keys, keyHashes, rules.clone(), anchors, capacityUnits);
-        changes.forEach(change -> copy.setRule(change.index(), change.rule()));
-        return copy;
-    }
-
-    /** Returns a copy without the entries at {@code removedIndexes}, and with {@code appended} at its end. */
-    EntryList splice(BitSet removedIndexes, List<Entry> appended) {
-        if (removedIndexes.isEmpty() && appended.isEmpty()) {
-            return this;
-        }
-        int size = size() - removedIndexes.cardinality() + appended.size();
-        int newUnits = capacityUnits
-                - removedIndexes.stream()
-                        .map(index -> Limits.getCapacityUnits(keys[index]))
-                        .sum()
-                + appended.stream()
-                        .mapToInt(entry -> Limits.getCapacityUnits(entry.key()))
-                        .sum();
-        EntryList copy = new EntryList(
-                new int[size],
-                new Key[size],
-                new int[size],
-                new int[RULE_FIELDS * size],
-                new long[ANCHOR_FIELDS * size],
-                newUnits);
-        int target = 0;
-        for (int start = removedIndexes.nextClearBit(0); start < size(); ) {
+    /**
+     * Returns a list without the entries at {@code removedIndexes}, and with {@code appendedKeys} at its end, whose rows
+     * the caller must overwrite. The result takes this list's buffer, so the caller must hold the only reference.
+     */
+    EntryList splice(BitSet removedIndexes, List<Key> appendedKeys) {
+        Key[] newKeys = new Key[size() - removedIndexes.cardinality() + appendedKeys.size()];
+        long[] source = getWords();
+        long[] target = Entry.WORD_COUNT * newKeys.length <= source.length ? source : pool.takeBuffer(newKeys.length);
+        int newUnits = capacityUnits;
+        int newSize = 0;
+        for (int start = 0; start < size(); ) {
             int nextRemoved = removedIndexes.nextSetBit(start);
             int length = (nextRemoved < 0 ? size() : nextRemoved) - start;
-            System.arraycopy(handles, start, copy.handles, target, length);
-            System.arraycopy(keys, start, copy.keys, target, length);
-            System.arraycopy(keyHashes, start, copy.keyHashes, target, length);
-            System.arraycopy(rules, RULE_FIELDS * start, copy.rules, RULE_FIELDS * target, RULE_FIELDS * length);
+            System.arraycopy(keys, start, newKeys, newSize, length);
             System.arraycopy(
-                    anchors, ANCHOR_FIELDS * start, copy.anchors, ANCHOR_FIELDS * target, ANCHOR_FIELDS * length);
-            target += length;
-            start = removedIndexes.nextClearBit(start + length);
+                    source, Entry.WORD_COUNT * start, target, Entry.WORD_COUNT * newSize, Entry.WORD_COUNT * length);
+            newUnits -= nextRemoved < 0 ? 0 : Limits.getCapacityUnits(keys[nextRemoved]);
+            newSize += length;
+            start += length + 1;
         }
-        for (Entry entry : appended) {
-            copy.handles[target] = entry.handle();
-            copy.keys[target] = entry.key();
-            copy.keyHashes[target] = entry.key().hashCode();
-            copy.setRule(target, entry.getRule());
-            copy.setAnchor(target++, entry);
+        for (Key key : appendedKeys) {
+            newKeys[newSize++] = key;
+            newUnits += Limits.getCapacityUnits(key);
         }
-        return copy;
+        words = null;
+        if (target != source) {
+            pool.recycleBuffer(source);
+        }
+        return new EntryList(newKeys, newUnits, pool, target);
     }
 
-    private void setRule(int index, Rule rule) {
-        rules[RULE_FIELDS * index] = rule.predecessor();
-        rules[RULE_FIELDS * index + 1] = rule.guard() << SlackLevel.BITS | rule.slack();
+    void retain() {
+        if (pool.isRecycling() && referenceCount.getAndIncrement() <= 0) {
+            throw createRecycledException();
+        }
     }
 
-    private void setAnchor(int index, Entry entry) {
-        anchors[ANCHOR_FIELDS * index] = entry.anchorProgress();
-        anchors[ANCHOR_FIELDS * index + 1] = entry.anchorCount();
-        anchors[ANCHOR_FIELDS * index + 2] = entry.slope();
-        anchors[ANCHOR_FIELDS * index + 3] = (long) Float.floatToRawIntBits(entry.dispersion()) << Integer.SIZE
-                | (long) (Float.floatToRawIntBits(entry.expiryShare()) >> Entry.SHARE_SHIFT) << SHARE_SHIFT
-                | entry.errorWidth() << ERROR_SHIFT
-                | entry.dispersionSampleCount() << SAMPLE_COUNT_SHIFT
-                | entry.exactAllowance();
+    void release() {
+        if (pool.isRecycling() && referenceCount.decrementAndGet() <= 0) {
+            long[] buffer = getWords();
+            words = null;
+            pool.recycleBuffer(buffer);
+        }
+    }
+
+    private long[] getWords() {
+        long[] buffer = words;
+        if (buffer == null) {
+            throw createRecycledException();
+        }
+        return buffer;
+    }
+
+    private static IllegalStateException createRecycledException() {
+        return new IllegalStateException("the entries of a replaced certificate have been recycled");
     }
 }

@@ -1,14 +1,9 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.Locators;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * Each key's sums over the entries of a set of certificates, by {@link KeyTable} id. They are exact integers, so
@@ -26,37 +21,42 @@ final class EntrySums {
 
     private static final int UPPER_LESS_BORDERS = 2;
     private static final int COARSE_UPPER = 3;
-    private static final int FIELD_COUNT = 4;
+    private static final int ENTRY_COUNT = 4;
+    private static final int FIELD_COUNT = 5;
 
     /** {@link #COARSE_UPPER} sums the upper bounds without this many low bits, so it cannot overflow. */
     private static final int COARSE_SHIFT = 20;
 
     final KeyTable keys;
 
-    private final Map<String, IndexedCertificate> sites = new HashMap<>();
     private long[] sums = new long[0];
 
     /** For each ordered pair of ids, how much more of a lead the order rules prove than the guards alone. */
     private final Long2LongOpenHashMap extraLeads = new Long2LongOpenHashMap();
 
-    /** The index of each locator's entry in the certificate that is being added, by the locator's value. */
-    private final Int2IntOpenHashMap locatorIndexes = new Int2IntOpenHashMap();
-
-    EntrySums(Locators locators) {
-        keys = new KeyTable(locators);
-        locatorIndexes.defaultReturnValue(-1);
+    EntrySums(KeyTable keys) {
+        this.keys = keys;
     }
 
-    IndexedCertificate getCertificate(String siteId) {
-        return Objects.requireNonNull(sites.get(siteId), siteId);
+    /** Returns true if the key with {@code id}, which may be {@link KeyTable#NO_ID}, has an entry in these sums. */
+    boolean hasEntries(int id) {
+        return getField(id, ENTRY_COUNT) > 0;
+    }
+
+    int countKeys() {
+        int keyCount = 0;
+        for (int id = 0; id < keys.getIdLimit(); id++) {
+            keyCount += hasEntries(id) ? 1 : 0;
+        }
+        return keyCount;
     }
 
     long getEstimate(int id) {
-        return getField(id, ESTIMATE) + getField(keys.findLocatorId(id), ESTIMATE);
+        return hasEntries(id) ? getField(id, ESTIMATE) + getField(keys.findLocatorId(id), ESTIMATE) : 0;
     }
 
     long getLower(int id) {
-        return keys.isUsed(id) && !keys.getKey(id).isLocator() ? getField(id, LOWER) : 0;
+        return hasEntries(id) && !keys.getKey(id).isLocator() ? getField(id, LOWER) : 0;
     }
 
     /** Returns the key's upper bound less the borders of all sites. */
@@ -90,99 +90,81 @@ final class EntrySums {
         return extraLeads.get(combineIds(keys.findId(first), keys.findId(second)));
     }
 
-    /** Makes {@code next}, by site id, the certificates in the sums. It visits only those that differ. */
-    @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
-    void replaceAll(Map<String, Certificate> next) {
-        List<String> replacedIds = sites.entrySet().stream()
-                .filter(site -> site.getValue().certificate() != next.get(site.getKey()))
-                .map(Map.Entry::getKey)
-                .toList();
-        boolean startsAnew = 2 * replacedIds.size() > sites.size();
-        if (startsAnew) {
-            Arrays.fill(sums, 0);
-            extraLeads.clear();
-        }
-        for (String siteId : replacedIds) {
-            if (!startsAnew) {
-                addEntries(getCertificate(siteId), -1);
-            }
-            if (!next.containsKey(siteId)) {
-                var unused = Objects.requireNonNull(sites.remove(siteId)).replaceWith(Certificate.EMPTY, keys);
-            }
-        }
-        next.forEach((siteId, certificate) -> {
-            IndexedCertificate old = sites.get(siteId);
-            if (startsAnew || old == null || old.certificate() != certificate) {
-                IndexedCertificate indexed = Objects.requireNonNullElse(old, IndexedCertificate.EMPTY)
-                        .replaceWith(certificate, keys);
-                sites.put(siteId, indexed);
-                addEntries(indexed, 1);
-            }
-        });
+    void clear() {
+        Arrays.fill(sums, 0);
+        extraLeads.clear();
     }
 
-    /** {@code sign} is -1 to subtract entries that were added before. */
-    private void addEntries(IndexedCertificate indexed, int sign) {
+    /** Call before reading, if the key table may have grown. */
+    void coverAllIds() {
         if (sums.length < FIELD_COUNT * keys.getIdLimit()) {
             sums = Arrays.copyOf(sums, Math.max(2 * sums.length, FIELD_COUNT * keys.getIdLimit()));
         }
+    }
+
+    /** Returns the sums over the certificates of both. */
+    EntrySums plus(EntrySums other) {
+        EntrySums total = new EntrySums(keys);
+        total.sums = new long[FIELD_COUNT * keys.getIdLimit()];
+        for (EntrySums part : List.of(this, other)) {
+            for (int offset = 0; offset < total.sums.length; offset++) {
+                total.sums[offset] += part.sums[offset];
+            }
+            part.extraLeads
+                    .long2LongEntrySet()
+                    .fastForEach(lead -> total.extraLeads.addTo(lead.getLongKey(), lead.getLongValue()));
+        }
+        return total;
+    }
+
+    /**
+     * Adds a certificate's entries, or subtracts them if {@code sign} is -1. By then its ids may stand for other keys.
+     *
+     * @param joins the certificate's {@link KeyTable#findJoins joins}
+     */
+    void addEntries(IndexedCertificate indexed, int[] joins, int sign) {
+        coverAllIds();
         Certificate certificate = indexed.certificate();
-        EntryList entries = certificate.getEntryList();
         int[] keyIds = indexed.keyIds();
         long border = certificate.getBorder();
-        indexLocators(entries);
+        Entry entry = certificate.createEntryView();
+        Entry other = certificate.createEntryView();
         for (int index = 0; index < keyIds.length; index++) {
-            Entry entry = entries.get(index);
-            long estimate = certificate.getEstimate(entry);
+            long estimate = certificate.getEstimate(entry.moveTo(index));
             long guard = certificate.getGuardWidth(entry);
+            long upper = certificate.getUpperBound(estimate, guard);
+            boolean isLocator = entry.key().isLocator();
             int offset = FIELD_COUNT * keyIds[index];
             sums[offset + ESTIMATE] += sign * estimate;
-            long upper = certificate.getUpperBound(estimate, guard);
+            sums[offset + LOWER] +=
+                    sign * (isLocator ? Math.max(0, border - upper) : Certificate.getLowerBound(estimate, guard));
             sums[offset + UPPER_LESS_BORDERS] += sign * (upper - border);
-            if (entry.key().isLocator()) {
-                sums[offset + BORDER_DEFICIT] += sign * Math.max(0, border - upper);
-                sums[offset + COARSE_UPPER] += sign * (upper >> (COARSE_SHIFT - 1));
-            } else {
-                sums[offset + LOWER] += sign * Certificate.getLowerBound(estimate, guard);
-                sums[offset + COARSE_UPPER] += sign * (upper >> COARSE_SHIFT);
-                int locatorIndex =
-                        locatorIndexes.isEmpty() ? -1 : locatorIndexes.get(keys.getLocatorValue(keyIds[index]));
-                if (locatorIndex >= 0) {
-                    Entry locator = entries.get(locatorIndex);
-                    sums[offset + ESTIMATE] -= sign * certificate.getEstimate(locator);
-                    sums[offset + UPPER_LESS_BORDERS] -= sign * (certificate.getUpperBound(locator) - border);
-                }
-            }
+            sums[offset + COARSE_UPPER] += sign * (upper >> (isLocator ? COARSE_SHIFT - 1 : COARSE_SHIFT));
+            sums[offset + ENTRY_COUNT] += sign;
             if (entry.predecessor() != Rule.NO_PREDECESSOR) {
-                addOrderRule(indexed, index, sign);
+                addOrderRule(indexed, entry, keyIds[index], other, sign);
             }
+        }
+        for (int position = 0; position < joins.length; position += 2) {
+            int offset = FIELD_COUNT * keyIds[joins[position]];
+            Entry locator = other.moveTo(joins[position + 1]);
+            sums[offset + ESTIMATE] -= sign * certificate.getEstimate(locator);
+            sums[offset + UPPER_LESS_BORDERS] -= sign * (certificate.getUpperBound(locator) - border);
         }
     }
 
-    private void indexLocators(EntryList entries) {
-        locatorIndexes.clear();
-        for (int index = 0; keys.hasLocators() && index < entries.size(); index++) {
-            if (entries.getKey(index).isLocator()) {
-                locatorIndexes.put(entries.getKey(index).getLocatorValue(), index);
-            }
-        }
-    }
-
-    /** A locator's entry has no lower bound, so it leads nothing. */
-    private void addOrderRule(IndexedCertificate indexed, int index, int sign) {
+    /** A locator's entry has no lower bound, so it leads nothing. {@code predecessor} is a view that this method moves. */
+    private void addOrderRule(IndexedCertificate indexed, Entry entry, int id, Entry predecessor, int sign) {
         Certificate certificate = indexed.certificate();
-        Entry entry = certificate.getEntryList().get(index);
         int predecessorIndex = certificate.findIndex(entry.predecessor());
-        if (predecessorIndex < 0
-                || certificate.getEntryList().getKey(predecessorIndex).isLocator()) {
+        if (predecessorIndex < 0 || predecessor.moveTo(predecessorIndex).key().isLocator()) {
             return;
         }
-        Entry predecessor = certificate.getEntryList().get(predecessorIndex);
         long leadByRule = certificate.getEstimate(predecessor)
                 - certificate.getEstimate(entry)
                 - certificate.getSlack(predecessor, entry);
         long leadByGuards = certificate.getLowerBound(predecessor) - certificate.getUpperBound(entry);
-        long pair = combineIds(indexed.keyIds()[predecessorIndex], indexed.keyIds()[index]);
+        long pair = combineIds(indexed.keyIds()[predecessorIndex], id);
         long change = sign * (leadByRule - leadByGuards);
         if (leadByRule > leadByGuards && extraLeads.addTo(pair, change) == -change) {
             extraLeads.remove(pair);

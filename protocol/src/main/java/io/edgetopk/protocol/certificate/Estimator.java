@@ -97,30 +97,39 @@ final class Estimator {
 
     private Estimator() {}
 
-    /**
-     * Returns {@code entry} with a first anchor.
-     *
-     * @param risingSlope the slope of a rising key, or 0 for a steady key, whose slope is its share of the total
-     */
-    static Entry startEntry(Entry entry, Coverage coverage, long count, long risingSlope) {
-        double meanWeight = coverage.progress() / Math.max(1.0, (double) (coverage.watermark() - coverage.first() + 1));
-        // Most keys with one event never have a second.
-        long steadySlope = count == 1 ? 0 : FixedPointRatio.divide((double) count, (double) coverage.total());
-        return entry.withEstimate(
-                        coverage.progress(),
-                        count,
-                        risingSlope > 0 ? risingSlope : steadySlope,
-                        risingSlope > 0 ? EXACT_REPORT_ALLOWANCE : 0,
-                        coverage.weighted() ? (float) Math.max(1, meanWeight) : 1,
-                        0)
-                .withDetails(risingSlope > 0 ? 0 : Entry.UNKNOWN_SHARE, 0);
+    /** Anchors {@code entry} of {@code draft} at {@code count}. */
+    static void anchorEntry(Entry entry, Certificate draft, long count) {
+        if (entry.isReported()) {
+            updateEntry(entry, draft, count);
+        } else {
+            startEntry(entry, draft.coverage(), count, 0);
+        }
     }
 
     /**
-     * Returns {@code entry} of {@code draft} with a new anchor. The slope and the share of expired weight are never sent:
+     * Gives {@code entry} its first anchor.
+     *
+     * @param risingSlope the slope of a rising key, or 0 for a steady key, whose slope is its share of the total
+     */
+    static void startEntry(Entry entry, Coverage coverage, long count, long risingSlope) {
+        double meanWeight = coverage.progress() / Math.max(1.0, (double) (coverage.watermark() - coverage.first() + 1));
+        // Most keys with one event never have a second.
+        long steadySlope = count == 1 ? 0 : FixedPointRatio.divide((double) count, (double) coverage.total());
+        entry.setEstimate(
+                coverage.progress(),
+                count,
+                risingSlope > 0 ? risingSlope : steadySlope,
+                risingSlope > 0 ? EXACT_REPORT_ALLOWANCE : 0,
+                coverage.weighted() ? (float) Math.max(1, meanWeight) : 1,
+                0);
+        entry.setDetails(risingSlope > 0 ? 0 : Entry.UNKNOWN_SHARE, 0);
+    }
+
+    /**
+     * Gives {@code entry} of {@code draft} a new anchor. The slope and the share of expired weight are never sent:
      * each moves toward the observed one, the further the less noise explains the difference.
      */
-    static Entry updateEntry(Entry entry, Certificate draft, long count) {
+    private static void updateEntry(Entry entry, Certificate draft, long count) {
         Coverage coverage = draft.coverage();
         long elapsed = coverage.progress() - entry.anchorProgress();
         double expected = getExpectedGrowth(entry, draft);
@@ -168,26 +177,20 @@ final class Estimator {
             expiryShare =
                     Math.max(0, Math.min(1, (expired - gain * residual * (1 - growthPart)) / draft.getExpiredWeight()));
         }
-        return entry.withEstimate(coverage.progress(), count, slope, allowance, (float) dispersion, sampleCount)
-                .withDetails(expiryShare, error);
+        entry.setEstimate(coverage.progress(), count, slope, allowance, (float) dispersion, sampleCount);
+        entry.setDetails(expiryShare, error);
     }
 
-    /** Returns {@code entry} less its expected part of {@code expiredWeight}, which is {@code expiredShare} of the total. */
-    static Entry subtractExpired(Entry entry, long progress, long expiredWeight, long expiredShare) {
+    /** Subtracts from {@code entry} its expected part of {@code expiredWeight}, which is {@code expiredShare} of the total. */
+    static void subtractExpired(Entry entry, long progress, long expiredWeight, long expiredShare) {
         long estimate = Math.max(0, entry.estimateAt(progress));
         long expired = entry.expiryShare() == Entry.UNKNOWN_SHARE
                 ? FixedPointRatio.multiply(expiredShare, estimate)
                 : Math.round((double) entry.expiryShare() * expiredWeight);
-        return entry.withEstimate(
-                        entry.anchorProgress(),
-                        entry.anchorCount() - Math.min(expired, estimate),
-                        entry.slope(),
-                        entry.exactAllowance(),
-                        entry.dispersion(),
-                        entry.dispersionSampleCount())
-                .withDetails(
-                        expired > estimate ? (double) estimate / expiredWeight : entry.expiryShare(),
-                        entry.getAnchorError());
+        entry.setAnchorCount(entry.anchorCount() - Math.min(expired, estimate));
+        if (expired > estimate) {
+            entry.setDetails((double) estimate / expiredWeight, entry.getAnchorError());
+        }
     }
 
     /** Returns the weight that the key is expected to have gained since its anchor. */
@@ -238,20 +241,16 @@ final class Estimator {
         }) {
             digest = extendDigest(digest, Double.doubleToLongBits(constant));
         }
-        Entry entry = startEntry(
-                Entry.createUnreported(1, Key.of("k"), SlackLevel.LOCAL),
-                Coverage.createAllTime(1000),
-                10,
-                FixedPointRatio.ONE / 50);
+        Entry entry = EntryList.create(new Key[] {Key.of("k")}, RowPool.NONE).get(0);
+        entry.setUnreported(1, SlackLevel.LOCAL);
+        startEntry(entry, Coverage.createAllTime(1000), 10, FixedPointRatio.ONE / 50);
         Certificate draft = Certificate.EMPTY;
         for (long step = 2; step < 12; step++) {
             Coverage coverage =
                     new Coverage(1, step, 1000 * step, 1000 * step - 300 * (step / 2), true, false, 0, 0, List.of());
             draft = draft.advanceTo(coverage, 1000);
-            entry = updateEntry(
-                    subtractExpired(entry, coverage.progress(), 300 * (step % 2), draft.expiredShare()),
-                    draft,
-                    7 * step * step);
+            subtractExpired(entry, coverage.progress(), 300 * (step % 2), draft.expiredShare());
+            updateEntry(entry, draft, 7 * step * step);
             digest = entry.addToDigest(
                     digest + Double.doubleToLongBits(getGrowthVariance(entry, 9) + getExpiryVariance(entry, draft)));
         }

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -54,8 +53,8 @@ final class KeyBounds {
      */
     private final List<Bounds> dormantCandidates;
 
-    /** {@code sums} has the entries of {@code certificates}. */
-    KeyBounds(Map<String, Certificate> certificates, EntrySums sums, DormantKeys dormantKeys, long borderSum, int k) {
+    /** {@code sums} has the entries of {@code sites}. */
+    KeyBounds(List<CertificateTable.Site> sites, EntrySums sums, DormantKeys dormantKeys, long borderSum, int k) {
         this.sums = sums;
         this.dormantKeys = dormantKeys;
         this.borderSum = borderSum;
@@ -63,7 +62,7 @@ final class KeyBounds {
         offsetSums = new long[sums.keys.getIdLimit()];
         adjustmentSums = new long[offsetSums.length];
         if (dormantKeys.getKeyCount() > 0) {
-            certificates.forEach(this::addHolder);
+            sites.forEach(site -> addHolder(site.id, site.getCertificate()));
             excludedSites.set(0, siteAdjustments.length);
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
@@ -112,7 +111,7 @@ final class KeyBounds {
     }
 
     private boolean mayHaveEvents(int id) {
-        return sums.keys.isUsed(id) && getUpper(id) != 0;
+        return sums.hasEntries(id) && getUpper(id) != 0;
     }
 
     private Bounds createBounds(int id) {
@@ -143,7 +142,7 @@ final class KeyBounds {
 
     private void addOffsetsToTrackedKeys() {
         for (int id = 0; id < offsetSums.length; id++) {
-            DormantKey dormant = sums.keys.isUsed(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
+            DormantKey dormant = sums.hasEntries(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
             if (dormant != null && dormant.holders().intersects(countedSites)) {
                 offsetSums[id] = dormantKeys.getTotalWithout(dormant, excludedSites);
                 adjustmentSums[id] =
@@ -173,8 +172,8 @@ final class KeyBounds {
                 if (!isAmongFirst(
                         highest, limit, createDormantBounds(dormant.key(), dormant.total(), margin), BY_UPPER_BOUND)) {
                     break;
-                } else if (sums.keys.findId(dormant.key()) == KeyTable.NO_ID
-                        && sums.keys.findLocatorId(dormant.key()) == KeyTable.NO_ID) {
+                } else if (!sums.hasEntries(sums.keys.findId(dormant.key()))
+                        && !sums.hasEntries(sums.keys.findLocatorId(dormant.key()))) {
                     long total = dormantKeys.getTotalWithout(dormant, excludedSites);
                     addIfAmongFirst(highest, limit, createDormantBounds(dormant.key(), total, margin), BY_UPPER_BOUND);
                 }
@@ -186,11 +185,11 @@ final class KeyBounds {
     /** The entries of its locator can lift a dormant key of any total, so the order of the groups does not find these. */
     private void addDormantKeysOfLocators(Queue<Bounds> highest, int limit) {
         for (int id = 0; id < offsetSums.length; id++) {
-            if (!sums.keys.isUsed(id) || !sums.keys.getKey(id).isLocator()) {
+            if (!sums.hasEntries(id) || !sums.keys.getKey(id).isLocator()) {
                 continue;
             }
             for (DormantKey dormant : dormantKeys.findByLocator(sums.keys.getKey(id))) {
-                if (dormant.holders().intersects(countedSites) && sums.keys.findId(dormant.key()) == KeyTable.NO_ID) {
+                if (dormant.holders().intersects(countedSites) && !sums.hasEntries(sums.keys.findId(dormant.key()))) {
                     long total = dormantKeys.getTotalWithout(dormant, excludedSites);
                     long upper = getUpper(id) + sums.getBorderDeficit(id) + total + getAdjustment(dormant.holders());
                     addIfAmongFirst(

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
     public static final int NO_ID = -1;
 
+    static final int[] NO_JOINS = {};
+
     private final Object2IntOpenHashMap<Key> ids = new Object2IntOpenHashMap<>();
     private final List<@Nullable Key> keys = new ArrayList<>();
     private final IntArrayList entryCounts = new IntArrayList();
@@ -28,6 +31,10 @@ public final class KeyTable {
 
     private final Int2IntOpenHashMap locatorIds = new Int2IntOpenHashMap();
     private final Locators locators;
+    private long capacityUnits;
+
+    /** By id: an index in the argument of {@link #findJoins}, or an outdated value. */
+    private int[] entryIndexes = IntArrays.EMPTY_ARRAY;
 
     KeyTable(Locators locators) {
         this.locators = locators;
@@ -37,7 +44,7 @@ public final class KeyTable {
 
     /** Returns the id of the locator of the name with {@code id}, or {@link #NO_ID} if that has no entry or this is no name. */
     public int findLocatorId(int id) {
-        int locatorId = isUsed(id) ? locatorIds.get(getLocatorValue(id)) : NO_ID;
+        int locatorId = hasLocators() && isUsed(id) ? locatorIds.get(getLocatorValue(id)) : NO_ID;
         return locatorId == id ? NO_ID : locatorId;
     }
 
@@ -46,11 +53,32 @@ public final class KeyTable {
         return hasLocators() ? locatorIds.get(locators.computeValue(name)) : NO_ID;
     }
 
-    boolean hasLocators() {
+    /** Returns the index of each name in {@code entryIds} whose locator is there too, each followed by that locator's index. */
+    int[] findJoins(int[] entryIds) {
+        if (!hasLocators()) {
+            return NO_JOINS;
+        }
+        entryIndexes = IntArrays.grow(entryIndexes, getIdLimit(), 0);
+        for (int index = 0; index < entryIds.length; index++) {
+            entryIndexes[entryIds[index]] = index;
+        }
+        IntArrayList joins = new IntArrayList();
+        for (int index = 0; index < entryIds.length; index++) {
+            int locatorId = findLocatorId(entryIds[index]);
+            int locatorIndex = locatorId == NO_ID ? entryIds.length : entryIndexes[locatorId];
+            if (locatorIndex < entryIds.length && entryIds[locatorIndex] == locatorId) {
+                joins.add(index);
+                joins.add(locatorIndex);
+            }
+        }
+        return joins.toIntArray();
+    }
+
+    private boolean hasLocators() {
         return !locatorIds.isEmpty();
     }
 
-    int getLocatorValue(int id) {
+    private int getLocatorValue(int id) {
         return locatorValues.getInt(id);
     }
 
@@ -74,11 +102,17 @@ public final class KeyTable {
         return ids.keySet().stream();
     }
 
-    int size() {
+    /** Returns the number of keys. It is the same on all replicas. */
+    public int size() {
         return ids.size();
     }
 
-    boolean isUsed(int id) {
+    /** Returns the sum of the keys' {@link Limits#getCapacityUnits}. */
+    public long getCapacityUnits() {
+        return capacityUnits;
+    }
+
+    private boolean isUsed(int id) {
         return entryCounts.getInt(id) > 0;
     }
 
@@ -99,6 +133,7 @@ public final class KeyTable {
             id = freeIds.popInt();
             keys.set(id, key);
             ids.put(key, id);
+            capacityUnits += Limits.getCapacityUnits(key);
             locatorValues.set(id, locators.computeValue(key));
             if (key.isLocator()) {
                 locatorIds.put(key.getLocatorValue(), id);
@@ -110,6 +145,7 @@ public final class KeyTable {
 
     void releaseId(int id) {
         if (--entryCounts.elements()[id] == 0) {
+            capacityUnits -= Limits.getCapacityUnits(getKey(id));
             locatorIds.remove(getLocatorValue(id), id);
             ids.removeInt(keys.set(id, null));
             freeIds.add(id);

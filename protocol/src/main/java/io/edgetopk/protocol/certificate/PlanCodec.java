@@ -57,11 +57,17 @@ public final class PlanCodec {
 
     /** Returns {@code base} after it has adopted the encoded plans. {@code interner} is applied to each new key. */
     public static Certificate adopt(Certificate base, List<Payload> plans, UnaryOperator<Key> interner) {
-        Certificate draft = base;
+        return startEditing(base, plans, interner, RowPool.NONE).getDraft();
+    }
+
+    /** Like {@link #adopt}, for a caller that continues with the report. */
+    static CertificateEditor startEditing(
+            Certificate base, List<Payload> plans, UnaryOperator<Key> interner, RowPool pool) {
+        CertificateEditor editor = new CertificateEditor(base, pool);
         for (Payload plan : plans) {
-            draft = draft.adopt(decode(plan, interner));
+            editor.adopt(decode(plan, interner));
         }
-        return draft;
+        return editor;
     }
 
     static Plan decode(Payload plan, UnaryOperator<Key> interner) {

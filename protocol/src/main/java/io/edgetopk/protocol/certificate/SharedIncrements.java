@@ -1,51 +1,61 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 
 /**
  * What the keys have gained between two cuts, as far as a report has stated it. Rankings with the same key, filter and
  * weight gain the same in any window, so the report states it once. This only predicts: no bound depends on it.
  */
 final class SharedIncrements {
+    static final int NONE = -1;
+
     /** Late events can miss the shorter of two windows, so their growth may differ by this power of two less. */
     private static final int TOLERANCE_BITS = 6;
 
-    /** {@code error} bounds the rounding of both counts. */
-    record Increment(long weight, long error) {}
+    /** The number of each key's increment, which is its index in the two lists. */
+    private final Object2IntOpenHashMap<Key> numbers = new Object2IntOpenHashMap<>();
 
-    private final Coverage from;
-    private final Coverage to;
-    private final Map<Key, Increment> increments = new HashMap<>();
+    private final LongArrayList weights = new LongArrayList();
+    private final LongArrayList errors = new LongArrayList();
 
-    private SharedIncrements(Coverage from, Coverage to) {
-        this.from = from;
-        this.to = to;
+    SharedIncrements() {
+        numbers.defaultReturnValue(NONE);
     }
 
-    /** Returns the first of {@code groups} that covers the same events, as far as their coverage shows, or adds one. */
-    static SharedIncrements findOrAdd(List<SharedIncrements> groups, Coverage from, Coverage to) {
-        long added = to.progress() - from.progress();
-        for (SharedIncrements group : groups) {
-            if (group.from.watermark() == from.watermark()
-                    && group.to.watermark() == to.watermark()
-                    && Math.abs(group.to.progress() - group.from.progress() - added) <= added >> TOLERANCE_BITS) {
-                return group;
-            }
-        }
-        groups.add(new SharedIncrements(from, to));
-        return groups.get(groups.size() - 1);
+    /** Returns true if {@code later} covers the same events as {@code first}, as far as their coverage shows. */
+    static boolean coversSameEvents(DiffLayout first, DiffLayout later) {
+        long added = later.getAddedProgress();
+        return first.base.watermark() == later.base.watermark()
+                && first.draft.watermark() == later.draft.watermark()
+                && Math.abs(first.getAddedProgress() - added) <= added >> TOLERANCE_BITS;
     }
 
-    @Nullable
-    Increment find(Key key) {
-        return increments.get(key);
+    void clear() {
+        numbers.clear();
+        weights.clear();
+        errors.clear();
     }
 
-    void add(Key key, Increment increment) {
-        increments.putIfAbsent(key, increment);
+    /** Returns the number of the increment of {@code key}, or {@link #NONE}. */
+    int find(Key key) {
+        return weights.isEmpty() ? NONE : numbers.getInt(key);
+    }
+
+    long getWeight(int number) {
+        return weights.getLong(number);
+    }
+
+    /** Returns a bound on the rounding of both counts. */
+    long getError(int number) {
+        return errors.getLong(number);
+    }
+
+    /** {@code key} must have no increment yet. */
+    void add(Key key, long weight, long error) {
+        numbers.put(key, weights.size());
+        weights.add(weight);
+        errors.add(error);
     }
 }

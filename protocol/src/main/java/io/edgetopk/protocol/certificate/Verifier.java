@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Proves a ranking from one certificate per site. Nothing is published except what this class proves.
  *
  * <p>It sums what the sites have certified, not what a plan asked of them, so the certificates may come from any mix
- * of plans and ticks. Its time is linear in the keys and in the entries of the sites that have changed. Of the dormant keys it visits only those near rank k.
+ * of plans and ticks. Its time is linear in the sites, in the keys, and in the entries of the sites that have changed. Of the dormant keys it visits only those near rank k.
  *
  * <p>A locator is a candidate like any other key, for the names under it that no site has stated. Its lower bound is 0 and it wins
  * every tie, so it is never published, and nothing is published that one of those names could precede.
@@ -34,64 +35,92 @@ public final class Verifier {
     private static final Comparator<Bounds> BY_ESTIMATE =
             Comparator.comparingLong(Bounds::estimate).reversed();
     private final DormantKeys dormantKeys;
-    private final EntrySums sums;
-    private Map<String, Certificate> certificates = Map.of();
+    private final CertificateTable table;
 
-    /** The best position that a key can have if no site tracks it. */
+    /** The sums of the current verification. */
+    private EntrySums sums;
+
+    /** In that verification, the best position that a key can have if no site tracks it. */
     private Position untracked = new Position(0, null);
-
-    private boolean limitReached;
-
-    /** Unlike {@link #limitReached}, this ends when the sites have sent their largest keys. */
-    private boolean areBordersTooHigh;
 
     public Verifier(DormantKeys dormantKeys, Locators locators) {
         this.dormantKeys = dormantKeys;
         dormantKeys.indexBy(locators);
-        sums = new EntrySums(locators);
+        table = new CertificateTable(locators);
+        sums = table.computeSums(/* includesUnreachable= */ false);
     }
 
-    /** Makes {@code next}, by site id, the certificates to verify. */
+    /** Replaces a site's certificate. Its entries must stay readable until this method has replaced it in turn. */
+    public void putCertificate(String siteId, Certificate certificate) {
+        table.putCertificate(siteId, certificate);
+    }
+
+    /** Chooses the sites to verify. One that has not been put has the empty certificate. */
+    public void selectSites(Collection<String> reachableIds, Collection<String> unreachableIds) {
+        table.selectSites(reachableIds, unreachableIds);
+    }
+
+    /** Makes {@code next}, by site id, the only certificates, and selects their sites as reachable. */
     public void replaceAll(Map<String, Certificate> next) {
-        certificates = next;
-        sums.replaceAll(next);
-        untracked = new Position(0, null);
-        limitReached = sums.hasKeyAbove(MAX_KEY_SUM);
-        long untrackedSum = 0;
-        areBordersTooHigh = false;
-        for (Certificate certificate : next.values()) {
-            limitReached |= certificate.coverage().stopped();
-            untrackedSum +=
-                    Math.max(certificate.getBorder(), certificate.backlog().dormantExcess());
-            areBordersTooHigh |= untrackedSum > MAX_KEY_SUM;
-            addBorder(certificate);
-        }
+        table.listSiteIds().forEach(siteId -> putCertificate(siteId, next.getOrDefault(siteId, Certificate.EMPTY)));
+        next.forEach(this::putCertificate);
+        selectSites(next.keySet(), List.of());
     }
 
     public boolean hasDormantKeys() {
         return dormantKeys.getKeyCount() > 0;
     }
 
+    /** Returns the keys of all certificates, whether their sites are selected or not. */
     public KeyTable getKeyTable() {
-        return sums.keys;
+        return table.keys;
     }
 
-    /** Returns one of the certificates to verify. */
     public IndexedCertificate getCertificate(String siteId) {
-        return sums.getCertificate(siteId);
+        return table.getCertificate(siteId);
     }
 
     /**
-     * Returns the proved top {@code k} over the certificates, or what is unproved.
+     * Returns the proved top {@code k} over all selected sites, or what is unproved.
      *
      * @param requireExactCounts true if a ranked key with a range of possible counts is unproved too
      */
     public VerificationResult verify(int k, boolean requireExactCounts) {
+        return verifySites(/* includesUnreachable= */ true, dormantKeys, k, requireExactCounts);
+    }
+
+    /** Like {@link #verify}, over the reachable sites. */
+    public VerificationResult verifyReachable(int k, boolean requireExactCounts) {
+        return verifySites(/* includesUnreachable= */ false, dormantKeys, k, requireExactCounts);
+    }
+
+    /** Like {@link #verifyReachable}, as if no key were dormant. The result may guide plans, but proves nothing. */
+    public VerificationResult estimateWithoutOffsets(int k, boolean requireExactCounts) {
+        return verifySites(/* includesUnreachable= */ false, new DormantKeys(), k, requireExactCounts);
+    }
+
+    private VerificationResult verifySites(
+            boolean includesUnreachable, DormantKeys offsets, int k, boolean requireExactCounts) {
+        List<CertificateTable.Site> sites = table.getSelectedSites(includesUnreachable);
+        sums = table.computeSums(includesUnreachable);
+        untracked = new Position(0, null);
+        boolean limitReached = sums.hasKeyAbove(MAX_KEY_SUM);
+        // Unlike the limit, this ends when the sites have sent their largest keys.
+        boolean areBordersTooHigh = false;
+        long untrackedSum = 0;
+        for (CertificateTable.Site site : sites) {
+            Certificate certificate = site.getCertificate();
+            limitReached |= certificate.coverage().stopped();
+            untrackedSum +=
+                    Math.max(certificate.getBorder(), certificate.backlog().dormantExcess());
+            areBordersTooHigh |= untrackedSum > MAX_KEY_SUM;
+            addBorder(certificate);
+        }
         if (limitReached || areBordersTooHigh) {
             return new VerificationResult(
-                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.keys.size(), limitReached);
+                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.countKeys(), limitReached);
         }
-        KeyBounds keys = new KeyBounds(certificates, sums, dormantKeys, untracked.count(), k);
+        KeyBounds keys = new KeyBounds(sites, sums, offsets, untracked.count(), k);
         List<Bounds> leaders = keys.findLeaders(k);
         int aboveBorderCount = (int) leaders.stream()
                 .filter(bounds -> precedesUntracked(bounds.estimate(), bounds))
@@ -103,7 +132,7 @@ public final class Verifier {
                 ? null
                 : verifyOrder(keys, leaders.subList(0, aboveBorderCount), aboveBorderCount, requireExactCounts);
         return new VerificationResult(
-                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.keys.size(), false);
+                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.countKeys(), false);
     }
 
     private void addBorder(Certificate certificate) {
@@ -148,7 +177,7 @@ public final class Verifier {
         int prefixLength =
                 unproved.isEmpty() ? rankCount : findPrefixLength(candidates, rankCount, threshold, requireExactCounts);
         return new VerificationResult(
-                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.keys.size(), false);
+                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.countKeys(), false);
     }
 
     /**

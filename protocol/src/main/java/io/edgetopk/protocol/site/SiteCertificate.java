@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.DiffCodec;
 
 /** A certificate with the offsets of its dormant keys, which only the site has. Immutable. */
@@ -9,10 +10,11 @@ public record SiteCertificate(Certificate certificate, DormantOffsets offsets) {
 
     /** Returns the result of {@code step}. */
     SiteCertificate apply(DiffCodec.Step step) {
+        return apply(step.toUpdate());
+    }
+
+    SiteCertificate apply(CertificateUpdate update) {
         return new SiteCertificate(
-                step.certificate(),
-                offsets.update(
-                        step.diff().getReactivatedKeys(step.draft()),
-                        step.diff().getDeactivatedKeys(step.draft())));
+                update.certificate(), offsets.update(update.reactivatedKeys(), update.deactivatedKeys()));
     }
 }

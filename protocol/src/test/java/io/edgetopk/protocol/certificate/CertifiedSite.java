@@ -147,15 +147,11 @@ final class CertifiedSite {
                         cutKind == CertificateBuilder.CutKind.NEW ? byteBudget / 4 : byteBudget,
                         3 * byteBudget));
         latest = result.certificate();
-        DiffCodec.Step step = DiffCodec.decode(List.of(draft), result.payload(), index -> key -> key)
+        CertificateUpdate update = DiffCodec.decode(List.of(draft), result.payload(), index -> key -> key)
                 .get(0);
         lastStep = result.step();
-        assertThat(step.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
-        dormantKeys.applyReport(
-                id,
-                startsStream,
-                step.diff().getReactivatedKeys(draft),
-                step.diff().getDeactivatedKeys(draft));
+        assertThat(update.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
+        dormantKeys.applyReport(id, startsStream, update.reactivatedKeys(), update.deactivatedKeys());
         startsStream = false;
         checkCertificateIsTrue();
         return result.payload();

@@ -42,10 +42,9 @@ class DivergedStreamTest {
 
     /** Returns what a build with another slope filter would have derived. */
     private static Certificate withChangedSlope(Certificate base) {
-        List<Entry> entries = base.entries().stream()
-                .map(entry -> entry.withEstimate(
-                        entry.anchorProgress(), entry.anchorCount(), entry.slope() / 100 * 99, 0, 1, 0))
-                .toList();
+        List<Entry> entries = base.entries().stream().map(Entry::copy).toList();
+        entries.forEach(entry ->
+                entry.setEstimate(entry.anchorProgress(), entry.anchorCount(), entry.slope() / 100 * 99, 0, 1, 0));
         return new Certificate(
                 base.coverage(),
                 base.progressPerTick(),

@@ -12,6 +12,7 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,10 @@ final class PlanStream {
     /** The last of those: the ones that the site has not adopted either. */
     private final List<Payload> unadoptedPlans = new ArrayList<>();
 
-    private Certificate committed;
+    /** Asks the state, which recycles the entries of a replaced certificate. Once it has ended the stream, plans have no effect. */
+    private Supplier<Certificate> committed;
+
+    private long committedPlanEpoch;
     private boolean planIncomplete;
 
     /** The inputs of the last comparison that found nothing to send. A resolution repeats it after every commit. */
@@ -43,11 +47,12 @@ final class PlanStream {
      *
      * @param keyByteBudget a plan has about this many bytes of new keys at most
      */
-    PlanStream(StreamId streamId, Certificate base, int keyByteBudget) {
+    PlanStream(StreamId streamId, Supplier<Certificate> base, int keyByteBudget) {
         this.streamId = streamId;
 
         this.keyByteBudget = keyByteBudget;
         committed = base;
+        committedPlanEpoch = base.get().planEpoch();
     }
 
     boolean hasUnansweredUrgentPlan() {
@@ -70,9 +75,10 @@ final class PlanStream {
     /** Drops the plans that the replicated certificate now includes. */
     void handleCommitted(RankedSite site) {
         if (site.getStreamId().equals(streamId)) {
-            int committedCount = (int) (site.getCertificate().planEpoch() - committed.planEpoch());
+            int committedCount = (int) (site.getCertificate().planEpoch() - committedPlanEpoch);
             plans.subList(0, committedCount).clear();
-            committed = site.getCertificate();
+            committed = site::getCertificate;
+            committedPlanEpoch += committedCount;
         }
     }
 
@@ -83,7 +89,7 @@ final class PlanStream {
 
     /** Returns true if the site continues with rules from an earlier session, and those are within {@code maxCapacity}. */
     boolean canInheritRules(int maxCapacity) {
-        return committed.planEpoch() > 0 && committed.limits().capacity() <= maxCapacity;
+        return committedPlanEpoch > 0 && committed.get().limits().capacity() <= maxCapacity;
     }
 
     /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */
@@ -104,12 +110,15 @@ final class PlanStream {
         if (decision.isUrgent()
                 && plans.isEmpty()
                 && !decision.unprovedKeys().isEmpty()
-                && decision.builder().isExactFor(committed, decision.unprovedKeys())) {
+                && decision.builder().isExactFor(committed.get(), decision.unprovedKeys())) {
             planIncomplete = true; // The site gets the other targets once the round has ended.
             return Optional.empty();
         }
         Comparison comparison = new Comparison(
-                decision.builder(), committed.planEpoch() + plans.size(), committed.digest(), decision.isUrgent());
+                decision.builder(),
+                committedPlanEpoch + plans.size(),
+                committed.get().digest(),
+                decision.isUrgent());
         if (comparison.equals(emptyComparison)) {
             return Optional.empty();
         }
@@ -121,7 +130,7 @@ final class PlanStream {
 
     /** Returns the committed certificate with the rules of all plans that have been sent. */
     private Certificate createDraft() {
-        return PlanCodec.adopt(committed, plans, UnaryOperator.identity());
+        return PlanCodec.adopt(committed.get(), plans, UnaryOperator.identity());
     }
 
     private Plan computePlan(RankingPlanner.Decision decision) {

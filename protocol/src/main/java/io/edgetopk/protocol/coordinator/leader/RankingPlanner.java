@@ -1,10 +1,8 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Key;
-import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
-import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
@@ -120,9 +118,7 @@ final class RankingPlanner {
         if (!ignoresOffsets) {
             return result;
         }
-        Verifier verifier = new Verifier(new DormantKeys(), ranking.getLocators());
-        verifier.replaceAll(RankingState.getCertificates(scope.sites()));
-        return verifier.verify(settings.k(), settings.exactCounts());
+        return ranking.getVerifier().estimateWithoutOffsets(settings.k(), settings.exactCounts());
     }
 
     /**

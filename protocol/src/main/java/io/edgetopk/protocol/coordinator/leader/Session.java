@@ -313,7 +313,7 @@ final class Session {
         boolean continuesStream = site.isContinuedBy(streamId);
         Certificate base = continuesStream ? site.getCertificate() : Certificate.EMPTY;
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
-        PlanStream plans = new PlanStream(streamId, base, keyByteBudget);
+        PlanStream plans = new PlanStream(streamId, continuesStream ? site::getCertificate : () -> base, keyByteBudget);
         RankingChannel channel =
                 new RankingChannel(nextIndex++, rankingId, streamId, plans, continuesStream ? site.getSequence() : 0);
         channels.put(channel.index, channel);

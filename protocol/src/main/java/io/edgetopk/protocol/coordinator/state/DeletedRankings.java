@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.message.MessageCodec;
@@ -39,9 +40,18 @@ public final class DeletedRankings {
         return rankings.containsKey(rankingId);
     }
 
-    /** Returns the ranking's streams by site id, which the caller keeps current. */
+    /** Returns the ranking's streams by site id. */
     SortedMap<String, StreamEnd> getStreamEnds(int rankingId) {
         return Objects.requireNonNull(rankings.get(rankingId)).ends();
+    }
+
+    /** Each stream holds one reference to the entries of its certificate, as its site did before the deletion. */
+    void putStreamEnd(int rankingId, String siteId, StreamEnd end) {
+        end.certificate().retainEntries();
+        StreamEnd replaced = getStreamEnds(rankingId).put(siteId, end);
+        if (replaced != null) {
+            replaced.certificate().releaseEntries();
+        }
     }
 
     long getNextExpiryMs() {
@@ -66,6 +76,7 @@ public final class DeletedRankings {
                 certificates.add(site.getValue().certificate());
             });
         });
+        certificates.forEach(Certificate::retainEntries);
         return () -> RankingSnapshotCodec.encodeCertificates(writer, certificates);
     }
 
@@ -84,8 +95,9 @@ public final class DeletedRankings {
             rankings.put(rankingId, deleted);
             certificateCount += deleted.ends().size();
         }
-        Iterator<Certificate> certificates =
-                RankingSnapshotCodec.readCertificates(reader, certificateCount).iterator();
+        Iterator<Certificate> certificates = RankingSnapshotCodec.readCertificates(
+                        reader, certificateCount, RowPool.NONE)
+                .iterator();
         rankings.values()
                 .forEach(deleted -> deleted.ends()
                         .replaceAll(

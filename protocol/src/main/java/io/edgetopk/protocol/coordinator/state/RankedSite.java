@@ -38,6 +38,7 @@ public final class RankedSite {
         return sequence;
     }
 
+    /** The result's entries are readable only until the next log entry is applied. See {@link Certificate}. */
     public Certificate getCertificate() {
         return certificate;
     }

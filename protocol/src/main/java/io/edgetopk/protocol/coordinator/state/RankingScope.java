@@ -9,7 +9,6 @@ import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
-import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.Collection;
@@ -42,13 +41,12 @@ public record RankingScope(
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
     /** {@code verifier} has the certificates of {@code sites}. */
-    static RankingScope verify(
+    static RankingScope create(
             List<RankedSite> sites,
             MergedSites mergedSites,
             Verifier verifier,
-            CoordinatorSettings settings,
+            VerificationResult result,
             int siteCapacity) {
-        VerificationResult result = verifier.verify(settings.k(), settings.exactCounts());
         return new RankingScope(
                 sites,
                 mergedSites,
@@ -170,11 +168,12 @@ public record RankingScope(
     /** {@code unprovedCount} includes the keys that no site tracks, which have no id. */
     private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, int unprovedCount) {
         Certificate certificate = indexed.certificate();
+        Entry entry = certificate.createEntryView();
         int trackedCount = 0;
         for (int index = 0; index < indexed.keyIds().length; index++) {
             if (unprovedIds.get(indexed.keyIds()[index])) {
                 trackedCount++;
-                Entry entry = certificate.entries().get(index);
+                entry.moveTo(index);
                 if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
                     return true;
                 }

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -35,8 +36,8 @@ final class RankingSnapshotCodec {
     private RankingSnapshotCodec() {}
 
     /**
-     * Appends the mutable state to {@code writer} now. The certificates are immutable and most of the work, so the result
-     * adds them, on any thread, and returns all of the writer's content in consecutive chunks.
+     * Appends the mutable state to {@code writer} now. The certificates are most of the work, so they are only retained. One
+     * call of the result adds them, on any thread, and returns all of the writer's content in consecutive chunks.
      */
     static Supplier<List<byte[]>> startEncoding(BitWriter writer, RankingState ranking) {
         writePublication(writer, ranking.publication);
@@ -45,6 +46,7 @@ final class RankingSnapshotCodec {
         ranking.currentView.writeSnapshot(writer);
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
+        certificates.forEach(Certificate::retainEntries);
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
         return () -> {
             ChunkWriter chunks = new ChunkWriter(writer);
@@ -55,30 +57,30 @@ final class RankingSnapshotCodec {
     }
 
     /** Reads into {@code ranking}, which has its sites already. */
-    static void readRanking(BitReader reader, RankingState ranking) {
+    static void readRanking(BitReader reader, RankingState ranking, RowPool pool) {
         readPublication(reader, ranking.publication);
         readPublication(reader, ranking.reachablePublication);
         readPublication(reader, ranking.prefixPublication);
         ranking.currentView.readSnapshot(reader);
         ranking.dormantKeys = DormantKeys.readSnapshot(reader);
         Iterator<Certificate> certificates =
-                readCertificates(reader, ranking.sites.size()).iterator();
+                readCertificates(reader, ranking.sites.size(), pool).iterator();
         ranking.sites.values().forEach(site -> site.certificate = certificates.next());
     }
 
-    /** Appends {@code certificates} to {@code writer}, and returns all of its content in consecutive chunks. */
+    /** Appends {@code certificates} to {@code writer}, releases their entries, and returns all of its content in consecutive chunks. */
     static List<byte[]> encodeCertificates(BitWriter writer, List<Certificate> certificates) {
         ChunkWriter chunks = new ChunkWriter(writer);
         writeCertificates(chunks, certificates);
         return chunks.finish();
     }
 
-    static List<Certificate> readCertificates(BitReader reader, int certificateCount) {
+    static List<Certificate> readCertificates(BitReader reader, int certificateCount, RowPool pool) {
         List<Key> keys = reader.readList(reader::readKey);
         List<Certificate> certificates = new ArrayList<>();
         while (certificates.size() < certificateCount) {
             certificates.add(CertificateCodec.readCertificate(
-                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1))));
+                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)), pool));
         }
         return certificates;
     }
@@ -93,6 +95,7 @@ final class RankingSnapshotCodec {
         for (Certificate certificate : certificates) {
             BitWriter writer = chunks.getWriter();
             CertificateCodec.writeCertificate(writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
+            certificate.releaseEntries();
         }
     }
 

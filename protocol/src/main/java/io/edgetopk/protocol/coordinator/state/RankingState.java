@@ -5,11 +5,12 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.Coverage;
-import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -130,10 +131,12 @@ public final class RankingState {
         return isGlobal() || entry.includesSite(site.getLabels(), site.retainedCountsIds) || site.hasUnknownLabels();
     }
 
-    /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
+    /** Returns the verifier, which has every site's current certificate, and has selected those of {@link #getAllScope()}. */
     public Verifier getVerifier() {
         if (cachedVerifier == null) {
-            cachedVerifier = new Verifier(dormantKeys, locators);
+            Verifier verifier = new Verifier(dormantKeys, locators);
+            sites.forEach((siteId, site) -> verifier.putCertificate(siteId, site.certificate));
+            cachedVerifier = verifier;
         }
         return cachedVerifier;
     }
@@ -200,9 +203,13 @@ public final class RankingState {
                 .sum();
     }
 
+    /** The site holds one reference to the entries of its certificate. */
     private void setCertificate(RankedSite site, Certificate next) {
         entryCount += next.entries().size() - site.certificate.entries().size();
         capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
+        next.retainEntries();
+        getVerifier().putCertificate(site.getId(), next);
+        site.certificate.releaseEntries();
         site.certificate = next;
         markChanged(site);
     }
@@ -319,13 +326,13 @@ public final class RankingState {
     }
 
     /**
-     * Stores a site's next certificate, which {@code step} has derived from {@link StreamEnd#getBase}.
+     * Stores a site's next certificate, which {@code update} has derived from {@link StreamEnd#getBase}.
      *
      * @throws MalformedDataException if it contradicts the stored certificate, which then stays
      */
-    void applyReport(String siteId, NextCertificate report, DiffCodec.Step step, long monotonicMs) {
+    void applyReport(String siteId, NextCertificate report, CertificateUpdate update, long monotonicMs) {
         RankedSite site = getSite(siteId);
-        Certificate next = step.certificate();
+        Certificate next = update.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(
                 "windowStartMs",
@@ -333,10 +340,7 @@ public final class RankingState {
                 site.certificate.coverage().windowStartMs(),
                 Long.MAX_VALUE);
         dormantKeys.applyReport(
-                site.getId(),
-                report.sequence() == 1,
-                step.diff().getReactivatedKeys(step.draft()),
-                step.diff().getDeactivatedKeys(step.draft()));
+                site.getId(), report.sequence() == 1, update.reactivatedKeys(), update.deactivatedKeys());
         setCertificate(site, next);
         site.streamId = report.streamId();
         site.sequence = report.sequence();
@@ -490,12 +494,18 @@ public final class RankingState {
                         .filter(Entry::isWatched)
                         .count();
         Verifier verifier = getVerifier();
-        verifier.replaceAll(getCertificates(reachable));
-        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, siteCapacity);
+        verifier.selectSites(
+                reachable.stream().map(RankedSite::getId).toList(),
+                counted.stream()
+                        .filter(site -> !site.isReachable())
+                        .map(RankedSite::getId)
+                        .toList());
+        VerificationResult result = verifier.verifyReachable(settings.k(), settings.exactCounts());
+        reachableScope = RankingScope.create(reachable, merged, verifier, result, siteCapacity);
         allScope = reachableScope;
         if (reachable.size() < counted.size()) {
-            verifier.replaceAll(getCertificates(counted));
-            allScope = RankingScope.verify(counted, merged, verifier, settings, siteCapacity);
+            result = verifier.verify(settings.k(), settings.exactCounts());
+            allScope = RankingScope.create(counted, merged, verifier, result, siteCapacity);
         }
     }
 

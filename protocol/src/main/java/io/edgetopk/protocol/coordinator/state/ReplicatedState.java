@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.log.Command;
@@ -59,6 +60,9 @@ public final class ReplicatedState {
     long term;
     long monotonicMs;
     long batchNumber;
+    /** Not part of a snapshot. */
+    final RowPool rowPool = new RowPool();
+
     final ClusterClock clock = new ClusterClock();
     PeriodLedger periods = PeriodLedger.EMPTY;
 

@@ -2,11 +2,10 @@ package io.edgetopk.protocol.coordinator.state;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
-import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.Coverage;
-import io.edgetopk.protocol.certificate.DiffCodec;
-import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.DiffDecoder;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
@@ -16,15 +15,21 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies consecutive reports of one batch. Those that extend different certificates are decoded in parallel. */
+/**
+ * Applies consecutive reports of one batch. Those that extend different certificates are decoded in parallel, which changes no
+ * state. They are then stored or rejected in the order of the log, so the result does not depend on the threads.
+ */
 final class ReportApplier {
     /** More tasks than cores only add overhead. */
-    private static final int MAX_TASK_COUNT = 8;
+    private static final int MAX_TASK_COUNT = 16;
+
+    /** Reports are decoded and stored in chunks of about this many entries, so that a chunk reuses the buffers that the last has replaced. */
+    private static final int CHUNK_ENTRY_COUNT = 1 << 18;
 
     private record StreamKey(String siteId, int rankingId) {}
 
@@ -32,9 +37,9 @@ final class ReportApplier {
     private static final class PendingReport {
         final Certify certify;
         final SiteRecord site;
-        final List<Certificate> bases = new ArrayList<>();
-        final List<UnaryOperator<Key>> interners = new ArrayList<>();
-        List<DiffCodec.Step> steps = List.of();
+        final List<DiffDecoder.Base> bases = new ArrayList<>();
+        int baseEntryCount;
+        List<CertificateUpdate> updates = List.of();
 
         @Nullable
         String error;
@@ -44,15 +49,9 @@ final class ReportApplier {
             this.site = site;
         }
 
-        void decode() {
+        void decode(DiffDecoder decoder) {
             try {
-                List<Certificate> adopted = IntStream.range(0, bases.size())
-                        .mapToObj(index -> PlanCodec.adopt(
-                                bases.get(index),
-                                certify.certificates().get(index).adoptedPlans(),
-                                interners.get(index)))
-                        .toList();
-                steps = DiffCodec.decode(adopted, certify.diffs(), interners::get);
+                updates = decoder.decode(bases, certify.diffs());
             } catch (MalformedDataException exception) {
                 error = String.valueOf(exception.getMessage());
             }
@@ -65,6 +64,9 @@ final class ReportApplier {
     private final Set<String> outdatedSites;
     private final List<PendingReport> reports = new ArrayList<>();
     private final Set<StreamKey> pendingStreams = new HashSet<>();
+
+    /** What the limit on entries leaves, while reports are being stored. */
+    private long freeUnits;
 
     /** {@code rejectedSites} and {@code outdatedSites} receive those parts of the {@link ReplicatedState.Result}. */
     ReportApplier(
@@ -109,46 +111,71 @@ final class ReportApplier {
     }
 
     void applyReports() {
-        int taskCount = Math.min(MAX_TASK_COUNT, reports.size());
-        runner.runAll(IntStream.range(0, taskCount)
-                .<Runnable>mapToObj(task -> () -> {
-                    for (int index = task; index < reports.size(); index += taskCount) {
-                        reports.get(index).decode();
-                    }
-                })
-                .toList());
-        long freeUnits = reports.isEmpty() ? 0 : state.rankings.getFreeUnits();
-        for (PendingReport report : reports) {
-            if (recordIfOutdated(report)) {
-                continue;
-            } else if (listsLogOfOtherReceiver(report)) {
-                // The next session brings the site the catalog, by which it drops those counts.
-                outdatedSites.add(report.site.id);
-                endStreams(report.certify);
-                continue;
+        List<DiffDecoder> decoders = Stream.generate(() -> new DiffDecoder(state.rowPool))
+                .limit(Math.min(MAX_TASK_COUNT, reports.size()))
+                .toList();
+        freeUnits = reports.isEmpty() ? 0 : state.rankings.getFreeUnits();
+        for (int start = 0; start < reports.size(); ) {
+            int end = start;
+            for (long entryCount = 0; end < reports.size() && entryCount < CHUNK_ENTRY_COUNT; end++) {
+                entryCount += reports.get(end).baseEntryCount;
             }
-            long addedUnits = IntStream.range(0, report.steps.size())
-                    .mapToLong(index -> computeAddedUnits(report, index))
-                    .sum();
-            if (addedUnits > Math.max(0, freeUnits)) {
-                dropOversizedReport(report);
-                continue;
+            List<PendingReport> chunk = reports.subList(start, end);
+            decodeReports(chunk, decoders);
+            for (PendingReport report : chunk) {
+                storeOrReject(report);
+                report.updates.forEach(update -> update.certificate().releaseEntries());
             }
-            String error = report.error == null ? storeCertificates(report) : report.error;
-            if (error != null) {
-                rejectedSites.putIfAbsent(report.site.id, error);
-                endStreams(report.certify);
-            }
-            freeUnits = error == null ? freeUnits - addedUnits : state.rankings.getFreeUnits();
+            start = end;
         }
         reports.clear();
         pendingStreams.clear();
     }
 
+    /** Each task takes the next report when it is free, because reports differ in size. */
+    private void decodeReports(List<PendingReport> chunk, List<DiffDecoder> decoders) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        runner.runAll(decoders.stream()
+                .limit(chunk.size())
+                .<Runnable>map(decoder -> () -> {
+                    for (int index = nextIndex.getAndIncrement();
+                            index < chunk.size();
+                            index = nextIndex.getAndIncrement()) {
+                        chunk.get(index).decode(decoder);
+                    }
+                })
+                .toList());
+    }
+
+    private void storeOrReject(PendingReport report) {
+        if (recordIfOutdated(report)) {
+            return;
+        } else if (listsLogOfOtherReceiver(report)) {
+            // The next session brings the site the catalog, by which it drops those counts.
+            outdatedSites.add(report.site.id);
+            endStreams(report.certify);
+            return;
+        }
+        long addedUnits = 0;
+        for (int index = 0; index < report.updates.size(); index++) {
+            addedUnits += computeAddedUnits(report, index);
+        }
+        if (addedUnits > Math.max(0, freeUnits)) {
+            dropOversizedReport(report);
+            return;
+        }
+        String error = report.error == null ? storeCertificates(report) : report.error;
+        if (error != null) {
+            rejectedSites.putIfAbsent(report.site.id, error);
+            endStreams(report.certify);
+        }
+        freeUnits = error == null ? freeUnits - addedUnits : state.rankings.getFreeUnits();
+    }
+
     private boolean listsLogOfOtherReceiver(PendingReport report) {
-        return report.steps.stream()
-                .anyMatch(step -> !state.merges.mayCount(
-                        report.site, step.certificate().coverage().mergedLogs()));
+        return report.updates.stream()
+                .anyMatch(update -> !state.merges.mayCount(
+                        report.site, update.certificate().coverage().mergedLogs()));
     }
 
     /** Returns by how many units certificate {@code index} of {@code report} exceeds the one that it replaces. */
@@ -156,7 +183,7 @@ final class ReportApplier {
         RankingState ranking = findRanking(report, index);
         return ranking == null
                 ? 0
-                : report.steps.get(index).certificate().getCapacityUnits()
+                : report.updates.get(index).certificate().getCapacityUnits()
                         - ranking.getSite(report.site.id).certificate.getCapacityUnits();
     }
 
@@ -168,7 +195,7 @@ final class ReportApplier {
     private void dropOversizedReport(PendingReport report) {
         outdatedSites.add(report.site.id);
         if (state.rankings.getAll().stream().anyMatch(ranking -> ranking.exceedsShare(report.site.id))) {
-            for (int index = 0; index < report.steps.size(); index++) {
+            for (int index = 0; index < report.updates.size(); index++) {
                 RankingState ranking = findRanking(report, index);
                 if (ranking != null && computeAddedUnits(report, index) > 0) {
                     ranking.entryShare -= ranking.entryShare / 2;
@@ -194,8 +221,8 @@ final class ReportApplier {
             isOutdated |= end == null;
             if (end != null && end.sequence() == 0) {
                 isOutdated |= next.sequence() > 1
-                        || (index < report.steps.size()
-                                && report.steps
+                        || (index < report.updates.size()
+                                && report.updates
                                                 .get(index)
                                                 .certificate()
                                                 .coverage()
@@ -226,11 +253,14 @@ final class ReportApplier {
         if (end == null) {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
         }
-        report.bases.add(end.getBase(next));
-        report.interners.add(
+        Certificate base = end.getBase(next);
+        report.baseEntryCount += base.entries().size();
+        report.bases.add(new DiffDecoder.Base(
+                base,
+                next.adoptedPlans(),
                 ranking == null
                         ? UnaryOperator.identity()
-                        : ranking.getVerifier().getKeyTable()::intern);
+                        : ranking.getVerifier().getKeyTable()::intern));
     }
 
     /** Returns why the report is invalid, or null. */
@@ -238,22 +268,22 @@ final class ReportApplier {
         try {
             // An earlier report can have ended the generation of a site that was merged into its sender.
             checkRange("generation", report.certify.generation(), report.site.generation, report.site.generation);
-            for (int index = 0; index < report.steps.size(); index++) {
+            for (int index = 0; index < report.updates.size(); index++) {
                 NextCertificate next = report.certify.certificates().get(index);
-                DiffCodec.Step step = report.steps.get(index);
+                CertificateUpdate update = report.updates.get(index);
                 RankingState ranking = state.rankings.find(next.rankingId());
                 if (ranking == null) {
-                    state.rankings
-                            .deleted
-                            .getStreamEnds(next.rankingId())
-                            .put(report.site.id, new StreamEnd(next.streamId(), next.sequence(), step.certificate()));
+                    state.rankings.deleted.putStreamEnd(
+                            next.rankingId(),
+                            report.site.id,
+                            new StreamEnd(next.streamId(), next.sequence(), update.certificate()));
                 } else {
                     List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
-                    ranking.applyReport(report.site.id, next, step, state.monotonicMs);
+                    ranking.applyReport(report.site.id, next, update, state.monotonicMs);
                     state.sites.handleCertified(
                             report.site,
                             next.streamId().incarnationId(),
-                            step.certificate().watermark());
+                            update.certificate().watermark());
                     if (!previousLogs.equals(ranking.getMergedLogs(report.site))) {
                         handleMergesChanged(ranking, report.site, previousLogs);
                     }

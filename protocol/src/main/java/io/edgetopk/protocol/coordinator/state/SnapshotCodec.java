@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
@@ -20,6 +21,7 @@ public final class SnapshotCodec {
 
     /** Encodes the mutable state now. The result adds the certificates, and returns consecutive chunks. */
     public static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
+        state.rowPool.trim();
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
         header.writeLong(state.getClusterId());
@@ -77,7 +79,7 @@ public final class SnapshotCodec {
         }
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
-            readRanking(reader, ranking, state.sites.getAll());
+            readRanking(reader, ranking, state.sites.getAll(), state.rowPool);
             ranking.finishRestore(state.rankings.getSettings(entry));
         }
         reader.skipToByteBoundary();
@@ -86,7 +88,8 @@ public final class SnapshotCodec {
         return state;
     }
 
-    private static void readRanking(BitReader reader, RankingState ranking, Collection<SiteRecord> sites) {
+    private static void readRanking(
+            BitReader reader, RankingState ranking, Collection<SiteRecord> sites, RowPool pool) {
         reader.skipToByteBoundary();
         ranking.needsVerification = reader.readBoolean();
         ranking.entryShare = reader.readInt("entryShare");
@@ -100,7 +103,7 @@ public final class SnapshotCodec {
                 .values()
                 .forEach(site -> site.retiredAtMs = reader.readBoolean() ? reader.readLong() : RankedSite.NOT_RETIRED);
         ranking.lateAdoptions.read(reader);
-        RankingSnapshotCodec.readRanking(reader, ranking);
+        RankingSnapshotCodec.readRanking(reader, ranking, pool);
     }
 
     private static void writeSite(BitWriter writer, SiteRecord site) {

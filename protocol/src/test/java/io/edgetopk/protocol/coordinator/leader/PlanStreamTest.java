@@ -37,7 +37,7 @@ class PlanStreamTest {
                 List.of(new CertificateDiff.AddedKey(TRACKED_KEY, 10, false)),
                 List.of(),
                 List.of()));
-        PlanStream stream = new PlanStream(new StreamId(1, 1), certificate, 1000);
+        PlanStream stream = new PlanStream(new StreamId(1, 1), () -> certificate, 1000);
         Targets.Target exact = new Targets.Target(SlackLevel.EXACT, null, 0);
         PlanBuilder builder =
                 new PlanBuilder(new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()));

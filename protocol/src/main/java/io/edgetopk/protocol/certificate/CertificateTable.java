@@ -1,0 +1,171 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.Locators;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ranking's certificates by site id, with the ids of their keys, and their sums over the reachable and the unreachable sites.
+ *
+ * <p>The key ids follow each change at once. The sums follow when they are read: by subtraction if few sites have changed,
+ * and otherwise from zero. A replaced certificate is retained only while it may have to be subtracted.
+ */
+final class CertificateTable {
+    /** Subtraction would save time up to half of the sites, but needs their replaced certificates in memory. */
+    private static final int MAX_SUBTRACTED_SITES_DIVISOR = 4;
+
+    /** One site's certificate, and what the sums have of it. */
+    static final class Site {
+        final String id;
+        private IndexedCertificate current = IndexedCertificate.EMPTY;
+
+        /** Null while the site is not selected. */
+        private @Nullable EntrySums selectedSums;
+
+        private @Nullable EntrySums summedIn;
+
+        /** What {@link #summedIn} has, with a reference to its entries; and its {@link KeyTable#findJoins joins}. */
+        private IndexedCertificate summed = IndexedCertificate.EMPTY;
+
+        private int[] summedJoins = KeyTable.NO_JOINS;
+        private boolean isChanged;
+        private long selectionNumber;
+
+        private Site(String id) {
+            this.id = id;
+        }
+
+        Certificate getCertificate() {
+            return current.certificate();
+        }
+    }
+
+    final KeyTable keys;
+    private final EntrySums reachableSums;
+    private final EntrySums unreachableSums;
+    private final Map<String, Site> sites = new HashMap<>();
+    private final List<Site> changedSites = new ArrayList<>();
+
+    /** The selected sites, with the reachable ones first. */
+    private List<Site> selectedSites = List.of();
+
+    private int reachableCount;
+    private long selectionNumber;
+    private boolean areReachableSumsDiscarded;
+
+    CertificateTable(Locators locators) {
+        keys = new KeyTable(locators);
+        reachableSums = new EntrySums(keys);
+        unreachableSums = new EntrySums(keys);
+    }
+
+    /** Returns the empty certificate for an unknown site. */
+    IndexedCertificate getCertificate(String siteId) {
+        Site site = sites.get(siteId);
+        return site == null ? IndexedCertificate.EMPTY : site.current;
+    }
+
+    List<String> listSiteIds() {
+        return List.copyOf(sites.keySet());
+    }
+
+    List<Site> getSelectedSites(boolean includesUnreachable) {
+        return includesUnreachable ? selectedSites : selectedSites.subList(0, reachableCount);
+    }
+
+    /** The caller must keep the entries of {@code certificate} readable until it has replaced it. */
+    @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
+    void putCertificate(String siteId, Certificate certificate) {
+        Site site = sites.computeIfAbsent(siteId, Site::new);
+        if (site.current.certificate() != certificate) {
+            site.current = site.current.replaceWith(certificate, keys);
+            markChanged(site);
+        }
+    }
+
+    /** Chooses the sites in the sums. A site without a certificate has the empty one. */
+    void selectSites(Collection<String> reachableIds, Collection<String> unreachableIds) {
+        List<Site> previousSites = selectedSites;
+        selectionNumber++;
+        selectedSites = new ArrayList<>(reachableIds.size() + unreachableIds.size());
+        reachableCount = reachableIds.size();
+        reachableIds.forEach(siteId -> selectSite(siteId, reachableSums));
+        unreachableIds.forEach(siteId -> selectSite(siteId, unreachableSums));
+        for (Site site : previousSites) {
+            if (site.selectionNumber != selectionNumber) {
+                site.selectedSums = null;
+                markChanged(site);
+            }
+        }
+    }
+
+    /** Returns the sums over the selected sites. They are valid until the next change. */
+    EntrySums computeSums(boolean includesUnreachable) {
+        for (Site site : changedSites) {
+            updateSums(site);
+        }
+        changedSites.clear();
+        areReachableSumsDiscarded = false;
+        reachableSums.coverAllIds();
+        unreachableSums.coverAllIds();
+        return includesUnreachable && reachableCount < selectedSites.size()
+                ? reachableSums.plus(unreachableSums)
+                : reachableSums;
+    }
+
+    private void selectSite(String siteId, EntrySums sums) {
+        Site site = sites.computeIfAbsent(siteId, Site::new);
+        site.selectionNumber = selectionNumber;
+        selectedSites.add(site);
+        if (site.selectedSums != sums) {
+            site.selectedSums = sums;
+            markChanged(site);
+        }
+    }
+
+    private void markChanged(Site site) {
+        if (site.isChanged) {
+            return;
+        }
+        site.isChanged = true;
+        changedSites.add(site);
+        if (!areReachableSumsDiscarded && changedSites.size() > 1 + sites.size() / MAX_SUBTRACTED_SITES_DIVISOR) {
+            areReachableSumsDiscarded = true;
+            reachableSums.clear();
+            for (Site other : sites.values()) {
+                if (other.summedIn == reachableSums) {
+                    releaseSummed(other);
+                    markChanged(other);
+                }
+            }
+        }
+    }
+
+    private void updateSums(Site site) {
+        site.isChanged = false;
+        if (site.summedIn != null) {
+            site.summedIn.addEntries(site.summed, site.summedJoins, -1);
+            releaseSummed(site);
+        }
+        if (site.summed.keyIds() != site.current.keyIds()) {
+            site.summedJoins = keys.findJoins(site.current.keyIds());
+        }
+        site.summed = site.current;
+        site.summedIn = site.selectedSums;
+        if (site.summedIn != null) {
+            site.summed.certificate().retainEntries();
+            site.summedIn.addEntries(site.summed, site.summedJoins, 1);
+        } else if (site.getCertificate().equals(Certificate.EMPTY)) {
+            sites.remove(site.id);
+        }
+    }
+
+    private static void releaseSummed(Site site) {
+        site.summedIn = null;
+        site.summed.certificate().releaseEntries();
+    }
+}

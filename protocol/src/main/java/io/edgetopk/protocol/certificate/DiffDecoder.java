@@ -1,0 +1,76 @@
+package io.edgetopk.protocol.certificate;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.codec.RangeCoder;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Decodes reports in the format of {@link DiffCodec}, one after another. It reuses its arrays, and takes the rows of the
+ * new certificates from a pool, so it allocates nothing for an entry whose key stays. Not thread-safe.
+ */
+public final class DiffDecoder {
+    /**
+     * What one diff of a report extends.
+     *
+     * @param adoptedPlans the plans that the site adopted before it
+     * @param interner returns the instance to keep of each new key
+     */
+    public record Base(Certificate certificate, List<Payload> adoptedPlans, UnaryOperator<Key> interner) {}
+
+    private final RowPool pool;
+    private final List<ExactCounts> countsByDiff = new ArrayList<>();
+    private final DueCountCoder dueCounts = new DueCountCoder();
+
+    public DiffDecoder(RowPool pool) {
+        this.pool = pool;
+    }
+
+    /**
+     * Returns the result of each diff of a report. Each has one reference to its entries. The bases never change.
+     *
+     * @throws MalformedDataException if the report is invalid, or the site has derived another certificate
+     */
+    public List<CertificateUpdate> decode(List<Base> bases, Payload payload) {
+        BitReader reader = new BitReader(payload.bytes());
+        Iterator<Key> keys = payload.keys().iterator();
+        List<CertificateEditor> editors = new ArrayList<>(bases.size());
+        List<DiffLayout> layouts = new ArrayList<>(bases.size());
+        long recordCount = 0;
+        for (Base base : bases) {
+            if (countsByDiff.size() == layouts.size()) {
+                countsByDiff.add(new ExactCounts());
+            }
+            CertificateEditor editor =
+                    PlanCodec.startEditing(base.certificate(), base.adoptedPlans(), base.interner(), pool);
+            DiffLayout layout = DiffLayout.read(
+                    reader, editor, recordCount, keys, base.interner(), countsByDiff.get(layouts.size()));
+            editors.add(editor);
+            layouts.add(layout);
+            recordCount = layout.countRecords();
+        }
+        int checkWidth = DiffCodec.getMinCheckWidth(layouts) + reader.getPaddingWidth();
+        long checkBits = reader.readBits(checkWidth);
+        RangeCoder decoder = new RangeCoder.Decoder(reader.readTrailingBytes());
+        dueCounts.startReport(layouts);
+        List<CertificateUpdate> updates = new ArrayList<>(bases.size());
+        int digest = 0;
+        for (int index = 0; index < layouts.size(); index++) {
+            dueCounts.codeCounts(decoder, index);
+            updates.add(layouts.get(index).applyTo(editors.get(index)));
+            digest = DiffCodec.addToDigest(digest, updates.get(index).certificate());
+        }
+        if (checkBits != (digest & ((1 << checkWidth) - 1))) {
+            throw new MalformedDataException("the site's certificate has another digest: the stream has diverged");
+        } else if (keys.hasNext()) {
+            throw new MalformedDataException("the report names more keys than it adds");
+        }
+        reader.checkEnd();
+        return updates;
+    }
+}
