@@ -5,11 +5,10 @@ data, all in new code and all fixed ([bugs](bugs)). They did not open every chan
 
 | Test | What it no longer checks |
 |---|---|
-| `period_rules.py` | After a restart, a site may count late batches without bound, and need not count its backlog |
 | Resets in `checks/promises` and `SiteDiskLossIT` | All use `--discard`, so the black-box check never runs the default reset. `ResetIT` does |
 | The checks of a late adoption | `gap_first` with the status `live` passes, by design. The simulator's check is off after a rebuild or a reset |
 | Three cases of an upgrade from 0.3 | Their symptom remains as a flag. A rebuild from 0.3 has no test |
-| `RankingsUpgradeIT` | Exact counts across the upgrade, a lost site, and a period that ends during it |
+| `RankingsUpgradeIT` | A lost site, and a period that ends during the upgrade |
 | OTLP | No test combines it with a cut mirror |
 | The simulator's restore of coordinators | It skips an idle cluster, where a backup of any age escapes. Four of 12,000 seeds failed before that, of which one was analysed |
 | Three models in `RotationModelTest` | They accept any missing line while a file is held. Five of 720 runs beyond the default seeds fail |

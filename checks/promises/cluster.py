@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from api import call_node, get_json
+from history import Interval
 from history import Json
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "edgetopk"
@@ -74,7 +75,8 @@ class Cluster:
         self.coordinators: list[Node] = []
         self.sites: list[Node] = []
         self.mirrors: list[Node] = []
-        self.restart_times: list[tuple[str, float]] = []
+        self.restarts: list[Interval] = []
+        self.exit_times: dict[str, float] = {}
         with open(directory / "cluster.log", "ab") as log:
             command = [str(LAUNCHER), "cluster", "--data-dir", str(directory / "data"), *arguments]
             self.launcher = subprocess.Popen(command, stdout=log, stderr=log)
@@ -96,13 +98,15 @@ class Cluster:
             os.kill(node.pid, signal.SIGKILL)
             node.paused = False
         wait_until(lambda: not any(node.is_running() for node in nodes), "the killed processes to exit")
+        self.exit_times |= {node.id: time.monotonic() for node in nodes}
 
     def start_nodes(self, nodes: list[Node]) -> None:
+        start_time = time.monotonic()
         for node in nodes:
             with open(self.directory / f"{node.id}.restarted.log", "ab") as log:
                 node.process = subprocess.Popen(node.command, stdout=log, stderr=log)
             node.pid = node.process.pid
-            self.restart_times.append((node.id, time.monotonic()))
+            self.restarts.append(Interval(node.id, self.exit_times.pop(node.id, start_time), start_time))
 
     def get_responsive_coordinators(self) -> list[Node]:
         return [node for node in self.coordinators if node.is_running() and not node.paused]

@@ -140,7 +140,7 @@ class History:
     retired_sites: set[str] = field(default_factory=set)  # The source of each merge.
     unmerged_retirements: list[Interval] = field(default_factory=list)  # Named by a site that a period then need not await.
     site_outages: list[Interval] = field(default_factory=list)  # Named by the only node that is down.
-    restart_times: list[tuple[str, float]] = field(default_factory=list)  # By node id.
+    restarts: list[Interval] = field(default_factory=list)  # Named by the node, from its exit until its start.
     replica_isolations: list[Interval] = field(default_factory=list)  # Named by a node that reaches no other replica.
     unsynced_file_count: int = 0  # Files that lost writes in a power loss.
     label_changes: list[LabelChange] = field(default_factory=list)

@@ -133,7 +133,7 @@ def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int,
     arguments += ["--exact-counts"] * scenario.exact_counts
     arguments += [f"--coordinator-arg={argument}" for argument in scenario.fault_type.coordinator_arguments]
     cluster = Cluster(directory, arguments)
-    history.restart_times = cluster.restart_times
+    history.restarts = cluster.restarts
     try:
         cluster.load_nodes()
         cluster.wait_until_ready()

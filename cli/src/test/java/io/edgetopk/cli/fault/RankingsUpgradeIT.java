@@ -2,8 +2,10 @@ package io.edgetopk.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.check.RankingStatistics;
 import io.edgetopk.workload.stream.WorkloadSettings;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,7 @@ class RankingsUpgradeIT extends UpgradeTestBase {
         upgradeNodes("s3");
         upgradeNodes("s1", "s1.m1", "s1.m2");
         checkUpgradedCluster();
+        checkExactCountsKeepTheEvents();
 
         restartLoad(
                 () -> assertThat(load.getReport().rankings())
@@ -47,5 +50,27 @@ class RankingsUpgradeIT extends UpgradeTestBase {
                         .extracting(RankingStatistics::name)
                         .containsAll(rankingNames),
                 getFedSiteIds());
+    }
+
+    private void checkExactCountsKeepTheEvents() throws Exception {
+        List<Long> firstPositions = listFirstPositions(load.waitUntilLive("all-bytes"));
+        cluster.runAdminCommand(
+                cluster.waitForLeader(),
+                "rankings",
+                "create",
+                "all-bytes",
+                "--weight=bytes",
+                "--k=20",
+                "--exact-counts");
+        TopK exact = load.waitForRanking(
+                "all-bytes",
+                "has exact counts and a total",
+                answer -> answer.total() != null
+                        && answer.ranking().stream().allMatch(entry -> entry.countMin() == entry.countMax()));
+        assertThat(listFirstPositions(exact)).isEqualTo(firstPositions);
+    }
+
+    private static List<Long> listFirstPositions(TopK answer) {
+        return answer.sites().stream().map(TopK.Site::first).toList();
     }
 }
