@@ -2,13 +2,9 @@ package io.edgetopk.benchmarks.ingest;
 
 import io.edgetopk.benchmarks.ClusterProcess;
 import io.edgetopk.benchmarks.ProcessUsage;
-import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.api.Json;
 import io.edgetopk.workload.load.BodyEncoder;
-import io.edgetopk.workload.stream.RecordFields;
-import io.edgetopk.workload.stream.SiteStream;
 import io.edgetopk.workload.stream.Workload;
 import io.edgetopk.workload.stream.WorkloadKind;
 import io.edgetopk.workload.stream.WorkloadSettings;
@@ -21,7 +17,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -44,14 +39,6 @@ public final class EdgeBenchmark implements Callable<Integer> {
     private static final int WRITES_PER_SECOND = 200;
     private static final int CHUNK_LINE_COUNT = 10_000;
     private static final long SAMPLE_INTERVAL_NANOS = 97_000_000; // Not a multiple of the shipper's poll interval.
-
-    /** With {@code default}, the six rankings of a content network. */
-    private static final Map<String, String> CDN_RANKINGS = Map.of(
-            "objects-5m", "{\"window\": \"5m\"}",
-            "objects-1h", "{\"window\": \"1h\"}",
-            "bytes-1h", "{\"window\": \"1h\", \"weight\": \"bytes\"}",
-            "clients-5m", "{\"window\": \"5m\", \"key\": [\"client\"]}",
-            "errors-5m", "{\"window\": \"5m\", \"key\": [\"path\"], \"where\": [\"status>=500\"]}");
 
     @Mixin
     private LaunchOptions launch = new LaunchOptions();
@@ -117,13 +104,7 @@ public final class EdgeBenchmark implements Callable<Integer> {
         }
         Path directory = Files.createTempDirectory(launch.getParentDirectory(), "edgetopk-edge");
         try (SiteProcess site = launch.startSite(K, 0)) {
-            var admin = new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
-            for (var ranking : (hasCdnRankings ? CDN_RANKINGS : Map.<String, String>of()).entrySet()) {
-                admin.put(
-                        "/v1/admin/rankings/" + ranking.getKey(),
-                        Json.MAPPER.readTree(ranking.getValue()),
-                        Object.class);
-            }
+            RecordRanking.createAll(listAddedRankings(), site);
             var client = new SiteClient(site.getSiteUrl(), ClientOptions.createDefault());
             for (long position = 0; position < preloadCount; position += CHUNK_LINE_COUNT) {
                 ByteBuffer lines = encodeChunk(encoder, position);
@@ -226,47 +207,20 @@ public final class EdgeBenchmark implements Callable<Integer> {
         return startNanos + (long) ((double) (position - preloadCount) * 1e9 / linesPerSecond);
     }
 
-    /** Single-use keys are far below rank k in every ranking, so they are left out. */
+    private List<RecordRanking> listAddedRankings() {
+        return hasCdnRankings ? RecordRanking.CDN : List.of();
+    }
+
     private void checkRankings(SiteProcess site, Workload workload, long lineCount)
             throws IOException, InterruptedException {
-        var objects = new ExpectedRanking(workload.getKeyFormat()::getKey, new long[workload.getKeyIdLimit()]);
-        var bytes = new ExpectedRanking(objects.keyNames(), new long[workload.getKeyIdLimit()]);
-        var errors = new ExpectedRanking(objects.keyNames(), new long[workload.getKeyIdLimit()]);
-        var clients = new ExpectedRanking(RecordFields::formatClient, new long[RecordFields.CLIENT_COUNT]);
-        SiteStream stream = workload.openStream(0);
-        RecordFields fields = workload.getRecordFields(0);
-        int[] keyIds = new int[CHUNK_LINE_COUNT];
-        for (long position = 0; position < lineCount; position++) {
-            if (position % CHUNK_LINE_COUNT == 0) {
-                stream.readKeyIds(position, keyIds, CHUNK_LINE_COUNT);
-            }
-            int keyId = keyIds[(int) (position % CHUNK_LINE_COUNT)];
-            clients.totals()[fields.getClient(position)]++;
-            if (keyId != SiteStream.SINGLE_USE) {
-                objects.totals()[keyId]++;
-                bytes.totals()[keyId] += fields.getBytes(keyId, position);
-                errors.totals()[keyId] += fields.getStatus(position) >= 500 ? 1 : 0;
-            }
+        var recount = new Recount(workload);
+        recount.addEvents(0, lineCount);
+        List<RecordRanking> rankings = new ArrayList<>(listAddedRankings());
+        rankings.add(RecordRanking.DEFAULT);
+        for (RecordRanking ranking : rankings) {
+            ranking.selector().apply(recount).checkAnswer(site.waitForAnswer(ranking.name(), lineCount));
         }
-        Map<String, ExpectedRanking> expected = hasCdnRankings
-                ? Map.of(
-                        "default",
-                        objects,
-                        "objects-5m",
-                        objects,
-                        "objects-1h",
-                        objects,
-                        "bytes-1h",
-                        bytes,
-                        "clients-5m",
-                        clients,
-                        "errors-5m",
-                        errors)
-                : Map.of("default", objects);
-        for (var ranking : expected.entrySet()) {
-            ranking.getValue().checkAnswer(site.waitForAnswer(ranking.getKey(), lineCount));
-        }
-        System.out.println("Exact: "
-                + String.join(", ", expected.keySet().stream().sorted().toList()) + ".");
+        System.out.println(
+                "Exact: " + rankings.stream().map(RecordRanking::name).sorted().toList() + ".");
     }
 }

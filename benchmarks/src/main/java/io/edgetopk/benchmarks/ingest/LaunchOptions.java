@@ -8,8 +8,9 @@ import java.util.List;
 
 /** Starts the processes of an ingest benchmark. */
 final class LaunchOptions extends ClusterOptions {
-    SiteProcess startSite(int k, int mirrorCount) throws IOException, InterruptedException {
+    SiteProcess startSite(int k, int mirrorCount, String... clusterArguments) throws IOException, InterruptedException {
         var arguments = new ArrayList<>(List.of("--sites=1", "--coordinators=1", "--k=" + k));
+        arguments.addAll(List.of(clusterArguments));
         if (mirrorCount > 0) { // The baseline version has no such option.
             arguments.add("--mirrors=" + mirrorCount);
         }

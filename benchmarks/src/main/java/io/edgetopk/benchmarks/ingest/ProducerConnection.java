@@ -41,11 +41,16 @@ final class ProducerConnection implements AutoCloseable {
     void prepareBatch(int[] keyIds, int count) throws IOException {
         body.reset();
         form.writeBody(keys, keyIds, count, body);
+        prepareRequest(body);
+    }
+
+    /** Like {@link #prepareBatch}, for {@code records} that are in this connection's form. */
+    void prepareRequest(ByteArrayOutputStream records) throws IOException {
         String head = form.getRequestHead() + "Producer-Id: " + producerId + "\r\nProducer-Sequence: " + ++sequence
-                + "\r\nContent-Length: " + body.size() + "\r\n\r\n";
+                + "\r\nContent-Length: " + records.size() + "\r\n\r\n";
         request.reset();
         request.write(head.getBytes(US_ASCII));
-        body.writeTo(request);
+        records.writeTo(request);
     }
 
     /** Sends the prepared request until it is acknowledged, and returns the number of retries. */

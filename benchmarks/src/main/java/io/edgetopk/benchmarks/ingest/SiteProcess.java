@@ -13,6 +13,7 @@ import java.util.List;
 /** One site and one coordinator in a temporary directory. */
 final class SiteProcess implements AutoCloseable {
     private static final int ANSWER_TIMEOUT_SECONDS = 60;
+    private static final int POLL_INTERVAL_MS = 100;
 
     private final ClusterProcess cluster;
     private final ClusterProcess.Node site;
@@ -36,12 +37,12 @@ final class SiteProcess implements AutoCloseable {
 
     TopK waitForAnswer(String ranking, long watermark) throws IOException, InterruptedException {
         var reader = new TopKReader(List.of(getCoordinatorUrl()), ClientOptions.createDefault(), ranking);
-        for (int second = 0; second < ANSWER_TIMEOUT_SECONDS; second++) {
+        for (int poll = 0; poll < ANSWER_TIMEOUT_SECONDS * 1000 / POLL_INTERVAL_MS; poll++) {
             TopK answer = reader.getTopK();
             if (answer.sites().get(0).watermark() == watermark) {
                 return answer;
             }
-            Thread.sleep(1000);
+            Thread.sleep(POLL_INTERVAL_MS);
         }
         throw new IOException("no answer reached watermark=" + watermark + " in " + ANSWER_TIMEOUT_SECONDS + " s");
     }
