@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * {@code format-3}. If {@link #version4IsUnchanged} fails after a release, raise the format version, and keep {@code format-4} as it is.
  */
 final class FormatTest {
+    private static final String RUN_NAME = "run-0000000000000000-0000000000000001";
+
     private static final StoreSettings SETTINGS = StoreFixture.createSettings(48, 512, 1024);
     private static final Registration VERSION_1_REGISTRATION = new Registration(0x1122334455667788L, 3, false);
     private static final String COMPRESSED_RUN_HEX =
@@ -161,9 +163,9 @@ final class FormatTest {
     void compressedRunIsRead() throws IOException {
         byte[] bytes = HexFormat.of().parseHex(COMPRESSED_RUN_HEX);
         var disk = new MemoryDisk();
-        disk.createFile("run").write(0, bytes, 0, bytes.length);
+        disk.createFile(RUN_NAME).write(0, bytes, 0, bytes.length);
 
-        Run run = Run.open(disk, "run", ColumnSelector.NONE);
+        Run run = Run.open(disk, RUN_NAME, ColumnSelector.NONE);
 
         assertThat(run.findValues(List.of(new RunKey(7, "a".repeat(40).getBytes(UTF_8))))[0])
                 .containsExactly(300);

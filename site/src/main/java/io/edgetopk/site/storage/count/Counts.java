@@ -38,6 +38,7 @@ public final class Counts implements Closeable {
 
     private final CountContext context;
     private final Map<Integer, RankingCounts> rankingsByNumber = new LinkedHashMap<>();
+    private final Map<Integer, RankingCounts> rankingsById = new HashMap<>();
     /** Their runs stay until a snapshot without them has been saved. */
     private final List<RankingCounts> deletedRankings = new ArrayList<>();
 
@@ -72,9 +73,7 @@ public final class Counts implements Closeable {
     }
 
     public Optional<RankingCounts> findById(int rankingId) {
-        return getRankings().stream()
-                .filter(ranking -> ranking.getRankingId() == rankingId)
-                .findAny();
+        return Optional.ofNullable(rankingsById.get(rankingId));
     }
 
     /** Deletes the rankings that {@code catalog} lacks, and adopts its new ones from the position {@code first} on. */
@@ -83,11 +82,14 @@ public final class Counts implements Closeable {
             if (catalog.allEntries().stream().noneMatch(ranking::hasCountsOf)) {
                 ranking.closeTables();
                 rankingsByNumber.remove(ranking.getNumber());
+
                 retainedTotalsByNumber.remove(ranking.getNumber());
                 deletedRankings.add(ranking);
                 hasDeletionSinceSpill = true;
             }
         }
+        rankingsById.clear();
+        getRankings().forEach(ranking -> rankingsById.putIfAbsent(ranking.getRankingId(), ranking));
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
             findByEntry(entry).ifPresent(ranking -> ranking.updateDefinition(entry.definition()));
         }
@@ -315,6 +317,7 @@ public final class Counts implements Closeable {
                 .orElseGet(ProjectionBuffer::new);
         var ranking = new RankingCounts(context, number, rankingId, totals, dictionary, buffer);
         rankingsByNumber.put(number, ranking);
+        rankingsById.putIfAbsent(rankingId, ranking);
         return ranking;
     }
 

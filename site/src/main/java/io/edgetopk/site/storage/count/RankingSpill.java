@@ -2,7 +2,6 @@ package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.table.Delta;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -72,21 +71,6 @@ final class RankingSpill {
 
     long getCutWatermark() {
         return cutWatermark;
-    }
-
-    /** Returns the ids that get an entry in the run. */
-    BitSet findSpilledIds(int keyCount, BitSet retainedIds) {
-        long[] words = new long[keyCount / Long.SIZE + 1];
-        for (TableCounts.Part part : parts) {
-            for (Delta delta : part.deltas()) {
-                for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; cursor.advance()) {
-                    words[cursor.getId() >>> 6] |= 1L << cursor.getId();
-                }
-            }
-        }
-        BitSet ids = BitSet.valueOf(words);
-        ids.andNot(retainedIds);
-        return ids;
     }
 
     void setMaxSpilledCount(long count) {

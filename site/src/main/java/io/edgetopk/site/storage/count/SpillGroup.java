@@ -11,8 +11,6 @@ import io.edgetopk.site.storage.table.HashOrderCursor;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,36 +23,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillGroup {
 
-    private record Candidate(RankingSpill ranking, BitSet ids, int idCount) {}
+    private record Candidate(RankingSpill ranking, int idCount) {}
 
     private final List<RankingSpill> members = new ArrayList<>();
-    private final BitSet ids;
+
     private final int idCount;
 
     private SpillGroup(Candidate first) {
         members.add(first.ranking());
-        ids = first.ids();
+
         idCount = first.idCount();
     }
 
-    /** Returns the groups by descending number of keys. */
+    /** Returns the groups by descending number of keys. It holds one bitmap of ids at a time, however many rankings there are. */
     static List<SpillGroup> createGroups(Counts.Spill spill) {
-        var retained = new BitSet();
-        Arrays.stream(spill.retainedIds()).forEach(retained::set);
         List<Candidate> candidates = new ArrayList<>();
         for (RankingSpill ranking : spill.rankings()) {
-            BitSet spilledIds = ranking.findSpilledIds(spill.keys().getKeyCount(), retained);
-            candidates.add(new Candidate(ranking, spilledIds, spilledIds.cardinality()));
+            candidates.add(new Candidate(ranking, new SpilledIds(ranking, spill).getCount()));
         }
         candidates.sort(Comparator.comparingInt(Candidate::idCount).reversed());
         List<SpillGroup> groups = new ArrayList<>();
-        for (Candidate candidate : candidates) {
-            groups.stream()
-                    .filter(group -> group.canInclude(candidate))
-                    .reduce((larger, smaller) -> smaller)
-                    .ifPresentOrElse(
-                            group -> group.members.add(candidate.ranking()),
-                            () -> groups.add(new SpillGroup(candidate)));
+        while (!candidates.isEmpty()) {
+            var group = new SpillGroup(candidates.remove(0));
+            group.takeMembers(candidates, spill);
+            groups.add(group);
         }
         return groups;
     }
@@ -72,7 +64,8 @@ final class SpillGroup {
     void writeRuns(StoreDirectory directory, Counts.Spill spill, String sharedName, AtomicLong writtenCount)
             throws IOException {
         KeyDictionary keys = spill.keys();
-        var deltas = new TransposedDeltas(members, keys.getKeyCount(), spill.retainedIds());
+        var ids = new SpilledIds(members.get(0), spill);
+        var deltas = new TransposedDeltas(members, ids, spill);
         int[] firstParts = new int[members.size() + 1];
         for (int index = 0; index < members.size(); index++) {
             RankingSpill member = members.get(index);
@@ -84,7 +77,10 @@ final class SpillGroup {
         if (idCount == 0) {
             return;
         }
-        var entries = new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, selectIds(deltas, writtenCount));
+        HashOrderCursor.ValueSource values = selectIds(ids, deltas, writtenCount);
+        RunCursor entries = idCount < keys.getKeyCount() / HashOrderCursor.KEYS_PER_SELECTED_ID
+                ? new HashOrderCursor(keys, ids.toArray(), values)
+                : new HashOrderCursor(keys, Integer.MIN_VALUE, Integer.MAX_VALUE, values);
         if (members.size() == 1) {
             RunSummary summary = RunWriter.writeAndSync(
                     directory, members.get(0).getRunName(), entries, idCount, deltas.getNewestPane(0));
@@ -125,18 +121,25 @@ final class SpillGroup {
         };
     }
 
-    private boolean canInclude(Candidate candidate) {
-        var otherIds = (BitSet) candidate.ids().clone();
-        otherIds.andNot(ids);
-        return candidate.idCount() > idCount / 2 && otherIds.isEmpty();
+    /** Moves the rankings that can share this group's file out of {@code candidates}, which descend by their number of keys. */
+    private void takeMembers(List<Candidate> candidates, Counts.Spill spill) {
+        if (candidates.isEmpty() || candidates.get(0).idCount() <= idCount / 2) {
+            return;
+        }
+        var ids = new SpilledIds(members.get(0), spill);
+        List<Candidate> included = candidates.stream()
+                .filter(candidate -> candidate.idCount() > idCount / 2 && ids.containsAll(candidate.ranking()))
+                .toList();
+        included.forEach(candidate -> members.add(candidate.ranking()));
+        candidates.removeAll(included);
     }
 
-    private HashOrderCursor.ValueSource selectIds(TransposedDeltas deltas, AtomicLong writtenCount) {
+    private HashOrderCursor.ValueSource selectIds(SpilledIds ids, TransposedDeltas deltas, AtomicLong writtenCount) {
         long[] firstColumn = SpilledPairs.createColumn(members.get(0), 0);
         return new HashOrderCursor.ValueSource() {
             @Override
             public long @Nullable [] getValues(int id) {
-                if (!ids.get(id)) {
+                if (!ids.contains(id)) {
                     return null;
                 }
                 writtenCount.incrementAndGet();

@@ -6,11 +6,10 @@ import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
- * Parts of frozen tables, transposed for random access by key id. For each id it has the length in bytes of what follows,
+ * Parts of frozen tables, transposed for random access by key id. For each spilled id it has the length in bytes of what follows,
  * and then its {@link SpilledPairs}. The retained keys are set apart.
  */
 final class TransposedDeltas {
@@ -21,31 +20,38 @@ final class TransposedDeltas {
     private final int[] offsets;
     private final List<Delta.Builder> retained = new ArrayList<>();
     private final int[] retainedIds;
-    private final BitSet isRetained = new BitSet();
+    private final SpilledIds spilledIds;
     private final List<Source> sources = new ArrayList<>();
     private final DeltaMerger merger = new DeltaMerger();
     private final long[] pairs;
 
-    // For each id of the current block: its pairs, the latest amount among them, and its count in the current ranking.
+    // For each spilled id of the current block: its pairs, the latest amount among them, and the ranking of that.
     private final ByteWriter[] block;
     private final long[] lastAmounts = new long[DeltaMerger.BLOCK_SIZE];
-    private final long[] counts = new long[DeltaMerger.BLOCK_SIZE];
+    private final int[] lastFirstPartIndexes = new int[DeltaMerger.BLOCK_SIZE];
+
+    /** The index of the current block's first id in {@link #spilledIds}. */
+    private int blockStart;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchPairs}. */
     @SuppressWarnings("unused")
     private int prefetchSum;
 
-    TransposedDeltas(List<RankingSpill> rankings, int keyCount, int[] retainedIds) {
-        this.retainedIds = retainedIds;
-        offsets = new int[keyCount / IDS_PER_OFFSET + 1];
+    /** {@code spilledIds} has every id of {@code rankings} that {@code spill} does not retain. */
+    TransposedDeltas(List<RankingSpill> rankings, SpilledIds spilledIds, Counts.Spill spill) {
+        this.spilledIds = spilledIds;
+        retainedIds = spill.retainedIds();
+        int keyCount = spill.keys().getKeyCount();
+        offsets = new int[spilledIds.getCount() / IDS_PER_OFFSET + 1];
         // Growing by steps would leave several times the size as garbage in the old generation.
-        bytes.ensureCapacity(Math.toIntExact(keyCount
+        bytes.ensureCapacity(Math.toIntExact(spilledIds.getCount()
+                + 1
                 + rankings.stream()
                         .flatMap(ranking -> ranking.getParts().stream())
                         .mapToLong(part -> Delta.sumBytes(part.deltas()))
                         .sum()));
-        Arrays.stream(retainedIds).forEach(isRetained::set);
-        block = new ByteWriter[Math.min(keyCount, DeltaMerger.BLOCK_SIZE)];
+
+        block = new ByteWriter[Math.min(spilledIds.getCount(), DeltaMerger.BLOCK_SIZE)];
         Arrays.setAll(block, index -> new ByteWriter());
         rankings.forEach(ranking -> sources.add(new Source(ranking)));
         pairs = new long[2 * retained.size()];
@@ -53,7 +59,7 @@ final class TransposedDeltas {
             for (Source source : sources) {
                 source.readBlock(startId);
             }
-            appendBlock(startId, Math.min(keyCount, startId + DeltaMerger.BLOCK_SIZE));
+            appendBlock(spilledIds.getIndex(Math.min(keyCount, startId + DeltaMerger.BLOCK_SIZE)));
         }
     }
 
@@ -76,16 +82,17 @@ final class TransposedDeltas {
     void prefetchPairs(int[] ids) {
         int sum = 0;
         for (int id : ids) {
-            sum += bytes.getBytes()[offsets[id / IDS_PER_OFFSET]];
+            sum += bytes.getBytes()[offsets[spilledIds.getIndex(id) / IDS_PER_OFFSET]];
         }
         prefetchSum = sum;
     }
 
     /** Returns the pairs of {@code id}, by ascending part. */
     long[] readPairs(int id) {
-        int offset = offsets[id / IDS_PER_OFFSET];
+        int index = spilledIds.getIndex(id);
+        int offset = offsets[index / IDS_PER_OFFSET];
         var input = new ByteReader(bytes.getBytes(), offset, bytes.getSize() - offset);
-        for (int skipped = 0; skipped < id % IDS_PER_OFFSET; skipped++) {
+        for (int skipped = 0; skipped < index % IDS_PER_OFFSET; skipped++) {
             input.skip(input.readVarintAsInt());
         }
         int length = input.readVarintAsInt();
@@ -97,16 +104,17 @@ final class TransposedDeltas {
         return Arrays.copyOf(pairs, count);
     }
 
-    private void appendBlock(int startId, int endId) {
-        for (int id = startId; id < endId; id++) {
-            if (id % IDS_PER_OFFSET == 0) {
-                offsets[id / IDS_PER_OFFSET] = bytes.getSize();
+    private void appendBlock(int blockEnd) {
+        for (int index = blockStart; index < blockEnd; index++) {
+            if (index % IDS_PER_OFFSET == 0) {
+                offsets[index / IDS_PER_OFFSET] = bytes.getSize();
             }
-            ByteWriter encoded = block[id - startId];
+            ByteWriter encoded = block[index - blockStart];
             bytes.writeVarint(encoded.getSize());
             bytes.writeBytes(encoded.getBytes(), 0, encoded.getSize());
             encoded.clear();
         }
+        blockStart = blockEnd;
     }
 
     /** Reads the parts of one ranking. */
@@ -131,22 +139,20 @@ final class TransposedDeltas {
                 long pane = ranking.getParts().get(index).pane();
                 merger.visitBlock(cursors.get(index), startId, (id, amount) -> addEntry(partIndex, pane, id, amount));
             }
-            for (long count : counts) {
-                entryCount += Long.signum(count);
-            }
-            Arrays.fill(counts, 0);
         }
 
         private void addEntry(int partIndex, long pane, int id, long amount) {
-            if (isRetained.get(id)) {
+            if (!spilledIds.contains(id)) {
                 retained.get(partIndex).addEntry(Arrays.binarySearch(retainedIds, id), amount);
                 return;
             }
-            int index = id % DeltaMerger.BLOCK_SIZE;
+            int index = spilledIds.getIndex(id) - blockStart;
+            entryCount += block[index].getSize() == 0 || lastFirstPartIndexes[index] != firstPartIndex ? 1 : 0;
+            lastFirstPartIndexes[index] = firstPartIndex;
             block[index].writeVarintPair(
                     partIndex, amount == lastAmounts[index] && block[index].getSize() > 0 ? 0 : amount);
             lastAmounts[index] = amount;
-            counts[index] += amount;
+
             newestPane = Math.max(newestPane, pane);
         }
     }

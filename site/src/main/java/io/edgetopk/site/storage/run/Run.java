@@ -13,6 +13,8 @@ import java.util.function.IntPredicate;
 /** The sorted entries of one map: a {@link RunFile}, or a column of one that several rankings share. Thread-safe. */
 public final class Run {
     private final String name;
+    private final long firstSpill;
+    private final long endSpill;
     private final long entryCount;
     private final LargeCounts largeCounts;
     private final long newestPane;
@@ -24,6 +26,8 @@ public final class Run {
     private Run(RunFile named, RunReference source, ColumnSelector selector, RunFile file) {
         this.selector = selector;
         name = named.name;
+        firstSpill = parseFirstSpill(name);
+        endSpill = parseEndSpill(name);
         entryCount = named.entryCount;
         largeCounts = named.largeCounts;
         newestPane = named.newestPane;
@@ -89,12 +93,12 @@ public final class Run {
 
     /** Returns the number of the first spill that the run holds. */
     public long getFirstSpill() {
-        return parseFirstSpill(name);
+        return firstSpill;
     }
 
     /** Returns the number after that of the last spill that the run holds. */
     public long getEndSpill() {
-        return parseEndSpill(name);
+        return endSpill;
     }
 
     static long parseFirstSpill(String name) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Index pages are in hash order, so sorting one page at a time sorts the dictionary.
  */
 public final class HashOrderCursor implements RunCursor {
+    /** Finding and hashing the key of an id takes about as long as passing this many keys of the index. */
+    public static final int KEYS_PER_SELECTED_ID = 4;
+
     /** Enough to overlap cache misses, and few enough that the entries are short-lived. */
     private static final int GROUP_SIZE = 256;
 
@@ -41,6 +44,14 @@ public final class HashOrderCursor implements RunCursor {
         this.source = source;
         this.lastHash = lastHash;
         nextPageHash = firstHash;
+    }
+
+    /** Reads only the keys of {@code ids}. */
+    public HashOrderCursor(KeyDictionary dictionary, int[] ids, ValueSource source) {
+        this(dictionary, 0, -1, source);
+        slots = new long[ids.length];
+        Arrays.setAll(slots, index -> dictionary.computeSlot(ids[index]));
+        Arrays.sort(slots);
     }
 
     @Override

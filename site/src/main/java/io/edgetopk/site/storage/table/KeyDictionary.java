@@ -130,13 +130,22 @@ public final class KeyDictionary {
         if (slot != 0) {
             return arena.getId(getRecordAddress(slot));
         }
-        long reference = arena.addKey(bytes, offset, length) / KeyArena.ALIGNMENT + 1;
-        memory.putLong(slotAddress, (long) hash << Integer.SIZE | reference);
+        memory.putLong(slotAddress, createSlot(hash, arena.addKey(bytes, offset, length)));
         IndexPage page = directory[getDirectoryIndex(hash)];
         if (++page.keyCount >= MAX_KEYS_PER_PAGE) {
             splitPage(page, hash);
         }
         return arena.getKeyCount() - 1;
+    }
+
+    /** Returns what the index holds for {@code id}. */
+    synchronized long computeSlot(int id) {
+        long address = arena.findAddress(id);
+        return createSlot(hasher.computeHash(arena.copyKey(address)), address);
+    }
+
+    private static long createSlot(int hash, long recordAddress) {
+        return ((long) hash << Integer.SIZE) | (recordAddress / KeyArena.ALIGNMENT + 1);
     }
 
     static int getHash(long slot) {

@@ -25,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CountTableTest {
+    private static final String RUN_NAME = "run-0000000000000000-0000000000000001";
+
     private final PageMemory memory = new PageMemory();
     private final KeyHasher hasher = new KeyHasher(1);
     private final KeyDictionary dictionary = new KeyDictionary(memory, hasher);
@@ -79,8 +81,8 @@ final class CountTableTest {
         }
         var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
         var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
-        RunWriter.writeAndSync(directory, "run", entries, 0, 0);
-        Run run = Run.open(directory.getDisk(), "run", ColumnSelector.NONE);
+        RunWriter.writeAndSync(directory, RUN_NAME, entries, 0, 0);
+        Run run = Run.open(directory.getDisk(), RUN_NAME, ColumnSelector.NONE);
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
             assertThat(run.findValues(List.of(new RunKey(hasher.computeHash(key), key)))[0])
@@ -187,6 +189,35 @@ final class CountTableTest {
         }
         counts.clear();
         assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(PageMemory.PAGE_BYTES);
+    }
+
+    @Test
+    void scatteredCountsTakeMemoryByTheirNumber() {
+        var random = new SplittableRandom(1);
+        var counts = new CountArray(memory);
+        long[] expected = new long[100 * CountSegment.SIZE];
+        Queue<Delta> window = new ArrayDeque<>();
+        for (int tick = 0; tick < 20; tick++) {
+            var builder = new Delta.Builder();
+            random.ints(5000, 0, expected.length / 20)
+                    .sorted()
+                    .distinct()
+                    .forEach(id -> builder.addEntry(20 * id, 1 + id % 9));
+            Delta added = builder.build(0);
+            window.add(added);
+            addDelta(counts, expected, added, 1);
+            if (window.size() > 8) {
+                addDelta(counts, expected, window.remove(), -1);
+            }
+        }
+
+        assertThat(IntStream.range(0, expected.length).filter(id -> counts.getCount(id) != expected[id]))
+                .isEmpty();
+        assertThat(counts.listIdsAbove(9).toIntArray())
+                .isEqualTo(IntStream.range(0, expected.length)
+                        .filter(id -> expected[id] > 9)
+                        .toArray());
+        assertThat(memory.getUsedBytes()).isLessThan(expected.length / 5);
     }
 
     private static void addDelta(CountArray counts, long[] expected, Delta delta, int sign) {
