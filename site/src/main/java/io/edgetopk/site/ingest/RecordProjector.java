@@ -1,25 +1,25 @@
 package io.edgetopk.site.ingest;
 
 import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
-import static io.edgetopk.site.storage.EventBatch.SKIPPED;
 
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.records.KeyValidator;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.ProjectedColumn;
 import io.edgetopk.site.storage.table.KeyColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the current record to a batch: its field {@code key}, and its key and weight in every other projection.
- * Projections with the same key fields share one column, so a key is copied here, and looked up by the store, once.
+ * Projections with the same key fields share one column, so a key is copied here, and looked up by the store, once. A
+ * projection that filters the record costs one bit.
  */
 final class RecordProjector {
     /** The value of a column for one record: a slice or a weight, with a margin for the growth of its array. */
@@ -30,8 +30,17 @@ final class RecordProjector {
     private final KeyBuffer keyBuffer;
     private final boolean copiesKey;
     private final boolean ranksKey;
+    private final ProjectionIndex index;
+    private final RecordFilter filter;
+    private final Verdicts verdicts;
+    private final LongArrayList[] weights;
     private final JoinedKey[] joinedKeys;
-    private final Target[] targets;
+
+    /** The projections whose key is the field {@code key}. */
+    private final long[] keyFieldUsers;
+
+    /** By the index of the projection. */
+    private final ProjectedColumn[] columns;
 
     /** Without {@code copiesKey}, the field {@code key} must be a slice of the array that {@code batch} was reset to. */
     RecordProjector(
@@ -41,56 +50,51 @@ final class RecordProjector {
         this.keyBuffer = keyBuffer;
         this.copiesKey = copiesKey;
         ranksKey = active.projections().contains(RecordProjection.KEY);
-        Map<RecordProjection, JoinedKey> keys = new LinkedHashMap<>();
-        List<Target> otherTargets = new ArrayList<>();
-        for (RecordProjection projection : active.projections()) {
-            if (!projection.equals(RecordProjection.KEY)) {
-                var keyOnly = new RecordProjection(projection.keyFields(), projection.separator(), List.of(), null);
-                boolean isKeyField = projection.keyFields().equals(RecordProjection.KEY.keyFields());
-                otherTargets.add(
-                        new Target(projection, isKeyField ? null : keys.computeIfAbsent(keyOnly, JoinedKey::new)));
+        index = ProjectionIndex.getFor(active);
+        filter = new RecordFilter(index, record);
+        verdicts = filter.getVerdicts();
+        columns = new ProjectedColumn[index.getProjections().size()];
+        keyFieldUsers = Masks.createEmpty(columns.length);
+        List<JoinedKey> keys = new ArrayList<>();
+        index.getUsersByKey().forEach((key, users) -> {
+            if (key.names().equals(RecordProjection.KEY.keyFields())) {
+                Masks.addAll(keyFieldUsers, users);
+                createColumns(users, batch.getKeys());
+            } else {
+                var joined = new JoinedKey(key, users);
+                keys.add(joined);
+                createColumns(users, joined.column);
             }
-        }
-        joinedKeys = keys.values().toArray(JoinedKey[]::new);
-        targets = otherTargets.toArray(Target[]::new);
+        });
+        joinedKeys = keys.toArray(new JoinedKey[0]);
+        weights = new LongArrayList[index.getUsersByWeightField().size()];
+        Arrays.setAll(weights, position -> new LongArrayList());
     }
 
     static List<String> listFieldNames(ActiveProjections active) {
-        List<String> names = new ArrayList<>();
-        for (RecordProjection projection : active.projections()) {
-            names.addAll(projection.keyFields());
-            projection.conditions().forEach(condition -> names.add(condition.field()));
-            if (projection.weightField() != null) {
-                names.add(projection.weightField());
-            }
-        }
-        return names;
+        return ProjectionIndex.getFor(active).getFieldNames();
     }
 
+    /** A projection takes three bits, with a margin. */
     int getBytesPerRecord() {
-        return BYTES_PER_VALUE * (1 + joinedKeys.length + targets.length);
+        return BYTES_PER_VALUE * (1 + joinedKeys.length + weights.length) + columns.length;
     }
 
     /** Returns false, and adds nothing, if the record lacks the ranked field {@code key} and every projection skips it. */
     boolean addRecord() {
-        boolean isUsed = record.has(KEY_INDEX) || !ranksKey;
-        for (JoinedKey key : joinedKeys) {
-            key.isBuilt = false;
+        if (columns.length > 0) {
+            evaluateProjections();
         }
-        for (Target target : targets) {
-            isUsed |= target.evaluate();
-        }
-        if (!isUsed) {
+        if (ranksKey && !record.has(KEY_INDEX) && verdicts.isUnusableByAll()) {
             return false;
         }
+        verdicts.markRecord(batch.getEventCount(), columns);
         addKeyField();
         for (JoinedKey key : joinedKeys) {
             key.addToColumn();
         }
-        for (Target target : targets) {
-            if (target.weights != null) {
-                target.weights.add(target.weight);
-            }
+        for (int position = 0; position < weights.length; position++) {
+            weights[position].add(filter.getWeight(position));
         }
         return true;
     }
@@ -102,11 +106,27 @@ final class RecordProjector {
         for (JoinedKey key : joinedKeys) {
             key.column.setBytes(keyBuffer.getBytes());
         }
-        for (Target target : targets) {
-            batch.addProjection(
-                    target.projection,
-                    target.key == null ? batch.getKeys() : target.key.column,
-                    target.weights == null ? null : target.weights.elements());
+        int position = 0;
+        for (long[] users : index.getUsersByWeightField().values()) {
+            long[] values = weights[position++].elements();
+            BitSet.valueOf(users).stream().forEach(user -> columns[user].setWeights(values));
+        }
+        for (int user = 0; user < columns.length; user++) {
+            batch.addProjection(index.getProjections().get(user), columns[user]);
+        }
+    }
+
+    private void createColumns(long[] users, KeyColumn keys) {
+        BitSet.valueOf(users).stream().forEach(user -> columns[user] = new ProjectedColumn(keys));
+    }
+
+    private void evaluateProjections() {
+        filter.evaluateRecord();
+        if (!record.has(KEY_INDEX)) {
+            verdicts.addUnusable(keyFieldUsers, /* isUnset= */ true);
+        }
+        for (JoinedKey key : joinedKeys) {
+            key.build();
         }
     }
 
@@ -136,65 +156,39 @@ final class RecordProjector {
         final KeyColumn column = new KeyColumn();
         final int[] indexes;
         final byte[] separator;
-        boolean isBuilt;
+        final long[] users;
         boolean isValid;
         int offset;
         int length;
 
-        JoinedKey(RecordProjection projection) {
-            indexes =
-                    projection.keyFields().stream().mapToInt(record::findIndex).toArray();
-            separator = projection.separator().getBytes(StandardCharsets.UTF_8);
+        JoinedKey(ProjectionIndex.KeyFields fields, long[] users) {
+            this.users = users;
+            indexes = fields.names().stream().mapToInt(record::findIndex).toArray();
+            separator = fields.separator().getBytes(StandardCharsets.UTF_8);
         }
 
-        boolean build() {
-            if (!isBuilt) {
-                isBuilt = true;
-                length = record.getJoinedLength(indexes, separator.length);
-                isValid = length > 0 && length <= KeyValidator.MAX_KEY_LENGTH;
-                if (isValid) {
-                    offset = keyBuffer.allocate(length);
-                    record.copyJoined(indexes, separator, keyBuffer.getBytes(), offset);
-                    isValid = record.validateKey(keyBuffer.getBytes(), offset, offset + length) == null;
-                }
+        void build() {
+            isValid = false;
+            if (!verdicts.isCountedByAny(users)) {
+                return;
             }
-            return isValid;
+            length = record.getJoinedLength(indexes, separator.length);
+            if (length > 0 && length <= KeyValidator.MAX_KEY_LENGTH) {
+                offset = keyBuffer.allocate(length);
+                record.copyJoined(indexes, separator, keyBuffer.getBytes(), offset);
+                isValid = record.validateKey(keyBuffer.getBytes(), offset, offset + length) == null;
+            }
+            if (!isValid) {
+                verdicts.addUnusable(users, /* isUnset= */ true);
+            }
         }
 
         void addToColumn() {
-            if (isBuilt && isValid) {
+            if (isValid) {
                 addBufferedKey(column, offset, length);
             } else {
                 column.addAbsent();
             }
-        }
-    }
-
-    /** One projection, and its weight for the current record. */
-    private final class Target {
-        final RecordProjection projection;
-        final RecordFilter filter;
-
-        /** Null if the key is the field {@code key}. */
-        final @Nullable JoinedKey key;
-
-        final @Nullable LongArrayList weights;
-        long weight;
-
-        Target(RecordProjection projection, @Nullable JoinedKey key) {
-            this.projection = projection;
-            this.key = key;
-            filter = new RecordFilter(projection, record);
-            weights = filter.isTrivial() ? null : new LongArrayList();
-        }
-
-        /** Returns false if the projection skips the record. */
-        boolean evaluate() {
-            weight = filter.computeWeight();
-            if (weight >= 0 && !(key == null ? record.has(KEY_INDEX) : key.build())) {
-                weight = SKIPPED;
-            }
-            return weight >= 0 || weight == EventBatch.FILTERED;
         }
     }
 }

@@ -5,9 +5,8 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.table.KeyColumn;
-import io.edgetopk.site.storage.table.KeyDictionary;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +18,23 @@ import java.util.TreeSet;
  * weight and in which pane. New keys get ids, which is its only effect on the state.
  */
 final class BatchEncoder {
+    /** A selection with less than this fraction of the ids repeats its ids, which is shorter than a bitmap of them. */
+    private static final int SPARSE_DIVISOR = 32;
+
+    private static final EventCounts NO_EVENTS = new EventCounts(0, 0, 0);
+
+    /** The rankings with one selection, and its events. */
+    private record Group(List<RankingCounts> rankings, EventSelection.Events events) {}
+
     private final StoreState state;
     private final ByteWriter output;
     private final KeyColumn keys = new KeyColumn();
     private final int[] ids = new int[LogRecords.MAX_ID_COUNT];
-    private final boolean[] hasId = new boolean[LogRecords.MAX_ID_COUNT];
+
+    /** For each record of a chunk that has an id, the index of that in {@link #ids}. */
+    private final int[] idIndexes = new int[LogRecords.MAX_ID_COUNT];
+
+    private final int[] sparseIds = new int[LogRecords.MAX_ID_COUNT / SPARSE_DIVISOR];
     private final RankingEvents events = new RankingEvents();
 
     BatchEncoder(StoreState state, ByteWriter output) {
@@ -42,7 +53,7 @@ final class BatchEncoder {
         Map<KeyColumn, Map<EventSelection, List<RankingCounts>>> rankingsByKeys = new LinkedHashMap<>();
         for (RankingCounts ranking : rankings) {
             KeyColumn column =
-                    batch.getColumn(ranking.getDefinition().projection()).keys();
+                    batch.getColumn(ranking.getDefinition().projection()).getKeys();
             rankingsByKeys
                     .computeIfAbsent(column, unused -> new LinkedHashMap<>())
                     .computeIfAbsent(EventSelection.of(batch, ranking), unused -> new ArrayList<>())
@@ -54,13 +65,17 @@ final class BatchEncoder {
             rankingsByKeys.forEach(this::writeWholeColumn);
             return;
         }
-        for (int start = 0; start < records.length; start += ids.length) {
-            int[] chunk = Arrays.copyOfRange(records, start, Math.min(records.length, start + ids.length));
-            rankingsByKeys.forEach((column, users) -> {
-                writeKeyIds(batch, chunk, column, users.keySet());
-                users.forEach((selection, group) -> writeEvents(batch, chunk, selection, group));
-            });
-        }
+        rankingsByKeys.forEach((column, users) -> {
+            List<Group> groups = new ArrayList<>();
+            var keyedRecords = new BitSet();
+            users.forEach((selection, group) -> groups.add(new Group(group, selection.selectEvents(batch, records))));
+            groups.forEach(group -> keyedRecords.or(group.events().records()));
+            for (int start = 0; start < batch.getEventCount(); start += ids.length) {
+                resolveIds(column, keyedRecords, start);
+                writeChunk(batch, groups, start, keys.getSize());
+                keys.reset(new byte[0]);
+            }
+        });
     }
 
     /**
@@ -86,15 +101,16 @@ final class BatchEncoder {
     }
 
     private static boolean countsEachRecordOnce(EventBatch batch, RankingCounts ranking) {
-        EventBatch.Column column = batch.getColumn(ranking.getDefinition().projection());
-        return column.weights() == null
-                && !column.keys().hasAbsentKey()
+        ProjectedColumn column = batch.getColumn(ranking.getDefinition().projection());
+        return !column.hasWeights()
+                && column.getCounted().cardinality() == batch.getEventCount()
                 && ranking.getDefinition().window().isAllTime();
     }
 
     /** The common case, which needs no pass over the records but the lookup. */
     private void writeWholeColumn(KeyColumn column, Map<EventSelection, List<RankingCounts>> users) {
-        writeIds(column);
+        state.getCounts().getDictionary().resolveIds(column, ids);
+        writeIds(ids, column.getSize());
         for (List<RankingCounts> group : users.values()) {
             events.reset(group);
             events.selectAll(column.getSize());
@@ -102,53 +118,77 @@ final class BatchEncoder {
         }
     }
 
-    private void writeIds(KeyColumn column) {
-        KeyDictionary dictionary = state.getCounts().getDictionary();
-        dictionary.resolveIds(column, ids);
-        LogRecords.writeKeyIds(output, ids, column.getSize(), dictionary.getKeyCount());
+    private void writeIds(int[] keyIds, int count) {
+        LogRecords.writeKeyIds(
+                output, keyIds, count, state.getCounts().getDictionary().getKeyCount());
     }
 
-    /** Leaves out the keys that no ranking counts, so that they take no memory. */
-    private void writeKeyIds(EventBatch batch, int[] records, KeyColumn source, Set<EventSelection> selections) {
-        Arrays.fill(hasId, 0, records.length, false);
-        for (EventSelection selection : selections) {
-            EventBatch.Column column = batch.getColumn(selection.projection());
-            for (int index = 0; index < records.length; index++) {
-                hasId[index] |= column.getWeight(records[index]) > 0 && !selection.isTooOld(batch, records[index]);
-            }
-        }
+    /** Looks up the chunk from {@code start}. It leaves out the keys that no ranking counts, so that they take no memory. */
+    private void resolveIds(KeyColumn source, BitSet keyedRecords, int start) {
         keys.reset(source.getBytes());
-        for (int index = 0; index < records.length; index++) {
-            if (hasId[index]) {
-                keys.addKey(source.getOffset(records[index]), source.getLength(records[index]));
-            }
+        for (int record = findInChunk(keyedRecords, start, start);
+                record >= 0;
+                record = findInChunk(keyedRecords, record + 1, start)) {
+            idIndexes[record - start] = keys.getSize();
+            keys.addKey(source.getOffset(record), source.getLength(record));
         }
-        writeIds(keys);
-        keys.reset(new byte[0]);
+        state.getCounts().getDictionary().resolveIds(keys, ids);
     }
 
-    private void writeEvents(EventBatch batch, int[] records, EventSelection selection, List<RankingCounts> rankings) {
-        EventBatch.Column column = batch.getColumn(selection.projection());
-        events.reset(rankings);
-        int idIndex = 0;
-        int filteredCount = 0;
-        int skippedCount = 0;
-        int tooOldCount = 0;
-        for (int index = 0; index < records.length; index++) {
-            long weight = column.getWeight(records[index]);
-            if (weight < 0) {
-                filteredCount += weight == EventBatch.FILTERED ? 1 : 0;
-                skippedCount += weight == EventBatch.FILTERED ? 0 : 1;
-            } else if (selection.isTooOld(batch, records[index])) {
-                skippedCount += batch.hasUnreadableTime(records[index]) ? 1 : 0;
-                tooOldCount += batch.hasUnreadableTime(records[index]) ? 0 : 1;
-            } else if (weight > 0) {
-                events.addEvent(idIndex, weight, events.resolveTarget(batch.getEventTimeMs(records[index])));
+    /** The first chunk has the event counts of the whole batch. */
+    private void writeChunk(EventBatch batch, List<Group> groups, int start, int idCount) {
+        List<Group> sparseGroups = new ArrayList<>();
+        boolean areIdsWritten = false;
+        for (Group group : groups) {
+            BitSet records = group.events().records();
+            int eventCount = (batch.getEventCount() <= ids.length ? records : records.get(start, start + ids.length))
+                    .cardinality();
+            if (eventCount == 0 && getEventCounts(group, start).equals(NO_EVENTS)) {
+                continue;
+            } else if (eventCount < idCount / SPARSE_DIVISOR) {
+                sparseGroups.add(group);
+                continue;
+            } else if (!areIdsWritten) {
+                writeIds(ids, idCount);
+                areIdsWritten = true;
             }
-            idIndex += hasId[index] ? 1 : 0;
+            collectEvents(batch, group, start, /* isSparse= */ false);
+            LogRecords.writeRankingEvents(output, getEventCounts(group, start), events, idCount);
         }
-        int countedCount = records.length - filteredCount - skippedCount - tooOldCount;
-        var eventCounts = new EventCounts(countedCount, skippedCount, tooOldCount);
-        LogRecords.writeRankingEvents(output, eventCounts, events, idIndex);
+        for (Group group : sparseGroups) {
+            int eventCount = collectEvents(batch, group, start, /* isSparse= */ true);
+            writeIds(sparseIds, eventCount);
+            LogRecords.writeRankingEvents(output, getEventCounts(group, start), events, eventCount);
+        }
+    }
+
+    /** Fills {@link #events}, with indexes into {@link #ids} or {@link #sparseIds}, and returns their number. */
+    private int collectEvents(EventBatch batch, Group group, int start, boolean isSparse) {
+        BitSet records = group.events().records();
+        ProjectedColumn column = group.events().column();
+        events.reset(group.rankings());
+        int count = 0;
+        for (int record = findInChunk(records, start, start);
+                record >= 0;
+                record = findInChunk(records, record + 1, start)) {
+            int idIndex = idIndexes[record - start];
+            if (isSparse) {
+                sparseIds[count] = ids[idIndex];
+                idIndex = count;
+            }
+            events.addEvent(idIndex, column.getWeight(record), events.resolveTarget(batch.getEventTimeMs(record)));
+            count++;
+        }
+        return count;
+    }
+
+    /** Returns the first of {@code records} from {@code first} on, or -1 if the chunk from {@code start} has none. */
+    private static int findInChunk(BitSet records, int first, int start) {
+        int record = records.nextSetBit(first);
+        return record - start < LogRecords.MAX_ID_COUNT ? record : -1;
+    }
+
+    private static EventCounts getEventCounts(Group group, int start) {
+        return start == 0 ? group.events().counts() : NO_EVENTS;
     }
 }

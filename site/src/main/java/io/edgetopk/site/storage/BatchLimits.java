@@ -41,19 +41,21 @@ final class BatchLimits {
         Set<KeyColumn> keyColumns = new HashSet<>();
         Set<EventSelection> selections = new HashSet<>();
         Set<EventSelection> windowSelections = new HashSet<>();
-        long bytesPerEvent = 0;
+        long logBytes = 0;
         for (RankingCounts ranking : counts.getRankings()) {
             EventSelection selection = EventSelection.of(batch, ranking);
-            EventBatch.Column column = batch.getColumn(selection.projection());
+            ProjectedColumn column = batch.getColumn(selection.projection());
             boolean hasPanes = batch.getStatedTimesMs() != null
                     && !ranking.getDefinition().window().isAllTime();
-            bytesPerEvent += keyColumns.add(column.keys()) ? ID_BYTES : 0;
-            bytesPerEvent +=
-                    selection.projection().weightField() != null && selections.add(selection) ? WEIGHT_BYTES : 0;
-            bytesPerEvent += hasPanes && windowSelections.add(selection) ? PANE_BYTES : 0;
+
+            logBytes += keyColumns.add(column.getKeys()) ? (long) ID_BYTES * batch.getEventCount() : 0;
+            int bytesPerEvent =
+                    (selection.projection().weightField() != null && selections.add(selection) ? WEIGHT_BYTES : 0)
+                            + (hasPanes && windowSelections.add(selection) ? PANE_BYTES : 0);
+            logBytes += (long) bytesPerEvent * column.getCounted().cardinality();
         }
-        if (bytesPerEvent * batch.getEventCount() > maxEventBytes) {
-            return Optional.of("the batch can take " + bytesPerEvent * batch.getEventCount()
+        if (logBytes > maxEventBytes) {
+            return Optional.of("the batch can take " + logBytes
                     + " bytes in the log, for all rankings together, and the site's heap allows " + maxEventBytes
                     + "; send smaller batches, or raise -Xmx");
         } else if (exceedsNewKeyLimit(keyColumns, counts.getDictionary(), MAX_NEW_KEY_BYTES)) {
@@ -70,7 +72,7 @@ final class BatchLimits {
     static boolean exceedsDiskSpace(EventBatch batch, Counts counts, Disk disk) throws IOException {
         Set<KeyColumn> keyColumns = new HashSet<>();
         for (RankingCounts ranking : counts.getRankings()) {
-            keyColumns.add(batch.getColumn(ranking.getDefinition().projection()).keys());
+            keyColumns.add(batch.getColumn(ranking.getDefinition().projection()).getKeys());
         }
         if (sumKeyBytes(keyColumns) <= MIN_CHECKED_BYTES) {
             return false;

@@ -52,19 +52,8 @@ public final class EventBatch {
     /** The offsets {@code [start, end)} that one event occupies in a source, such as a line in a file. */
     record SourceRange(String source, long start, long end) {}
 
-    /** What one projection takes from each record. See {@link #addProjection}. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Column(KeyColumn keys, long @Nullable [] weights) {
-        long getWeight(int record) {
-            if (weights != null) {
-                return weights[record];
-            }
-            return keys.getLength(record) == 0 ? SKIPPED : 1;
-        }
-    }
-
     private final KeyColumn keys = new KeyColumn();
-    private final Map<RecordProjection, Column> columns = new HashMap<>();
+    private final Map<RecordProjection, ProjectedColumn> columns = new HashMap<>();
     private long @Nullable [] eventTimesMs;
     private long minStatedTimeMs = Long.MAX_VALUE;
     private long maxEventTimeMs = Long.MAX_VALUE;
@@ -112,14 +101,18 @@ public final class EventBatch {
     }
 
     /**
-     * Supplies a projection other than {@link RecordProjection#KEY}.
+     * Supplies a projection other than {@link RecordProjection#KEY}. Call it after the last record is added.
      *
      * @param projectedKeys one entry for each record. Projections that pass the same instance share one lookup a key.
      * @param weights for each record its weight, {@link #FILTERED} or {@link #SKIPPED}. If it is null, a record has
      *     weight 1, or is skipped if its key is absent.
      */
     public void addProjection(RecordProjection projection, KeyColumn projectedKeys, long @Nullable [] weights) {
-        columns.put(projection, new Column(projectedKeys, weights));
+        addProjection(projection, ProjectedColumn.createFromWeights(projectedKeys, weights));
+    }
+
+    public void addProjection(RecordProjection projection, ProjectedColumn column) {
+        columns.put(projection, column);
     }
 
     /** Sets each record's time since the epoch, or {@link #NO_TIME}. Call it after the last record is added. */
@@ -240,9 +233,9 @@ public final class EventBatch {
                         && (!areEventTimesOmitted || definition.window().isAllTime()));
     }
 
-    Column getColumn(RecordProjection projection) {
+    ProjectedColumn getColumn(RecordProjection projection) {
         return projection.equals(RecordProjection.KEY)
-                ? new Column(keys, null)
+                ? ProjectedColumn.createFromWeights(keys, null)
                 : requireNonNull(columns.get(projection));
     }
 

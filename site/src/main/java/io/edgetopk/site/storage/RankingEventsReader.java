@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads what {@link RankingEvents} wrote, and counts it. Reusable. */
 final class RankingEventsReader {
     private final long[] weights = new long[LogRecords.MAX_ID_COUNT];
+    private final int[] selectedIds = new int[LogRecords.MAX_ID_COUNT];
     private final List<long[]> targets = new ArrayList<>();
 
     // For each sequence of events with one target.
@@ -25,11 +26,14 @@ final class RankingEventsReader {
 
     void readEvents(ByteReader input, int[] ids, int idCount) {
         eventCount = input.readVarintAsInt();
-        eventIds = eventCount == idCount
-                ? ids
-                : BitSet.valueOf(input.readByteArray()).stream()
-                        .map(index -> ids[index])
-                        .toArray();
+        eventIds = eventCount == idCount ? ids : selectedIds;
+        if (eventCount != idCount) {
+            var bitmap = BitSet.valueOf(input.readByteArray());
+            for (int index = 0, idIndex = -1; index < eventCount; index++) {
+                idIndex = bitmap.nextSetBit(idIndex + 1);
+                selectedIds[index] = ids[idIndex];
+            }
+        }
         hasWeights = input.readVarint() != 0;
         for (int index = 0; hasWeights && index < eventCount; index++) {
             weights[index] = input.readVarint();

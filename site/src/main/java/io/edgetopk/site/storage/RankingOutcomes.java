@@ -5,6 +5,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -74,27 +75,23 @@ final class RankingOutcomes {
     }
 
     private static RankingOutcome computeOutcome(EventBatch batch, Input input) {
-        EventBatch.Column column = batch.getColumn(input.selection().projection());
+        ProjectedColumn column = batch.getColumn(input.selection().projection());
         long[] timesMs = input.usesTimes() ? batch.getStatedTimesMs() : null;
-        boolean countsAll =
-                timesMs == null && column.weights() == null && !column.keys().hasAbsentKey();
-        int filteredCount = 0;
-        int skippedCount = 0;
-        int invalidCount = 0;
+        BitSet records = column.getCounted();
+        int skippedCount = column.getSkipped().cardinality();
+        int invalidCount = column.getInvalid().cardinality();
+        int filteredCount = batch.getEventCount() - records.cardinality() - skippedCount - invalidCount;
         int tooOldCount = 0;
         int untimedCount = 0;
         int futureCount = 0;
-        for (int record = countsAll ? batch.getEventCount() : 0; record < batch.getEventCount(); record++) {
-            long weight = column.getWeight(record);
-            if (weight == EventBatch.FILTERED) {
-                filteredCount++;
-            } else if (weight == EventBatch.SKIPPED) {
-                skippedCount++;
-            } else if (weight == EventBatch.INVALID || (timesMs != null && batch.hasUnreadableTime(record))) {
+        for (int record = records.nextSetBit(0);
+                timesMs != null && record >= 0;
+                record = records.nextSetBit(record + 1)) {
+            if (batch.hasUnreadableTime(record)) {
                 invalidCount++;
-            } else if (timesMs != null && input.selection().isTooOld(batch, record)) {
+            } else if (input.selection().isTooOld(batch, record)) {
                 tooOldCount++;
-            } else if (timesMs != null) {
+            } else {
                 untimedCount += timesMs[record] == EventBatch.NO_TIME ? 1 : 0;
                 futureCount += timesMs[record] > batch.getTimeMs() + MAX_CLOCK_ERROR_MS ? 1 : 0;
             }
