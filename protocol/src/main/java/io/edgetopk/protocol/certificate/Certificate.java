@@ -256,8 +256,9 @@ public record Certificate(
         return indexes;
     }
 
+    /** A locator's entry bounds the counts of its names only from above. */
     public long getLowerBound(Entry entry) {
-        return getLowerBound(getEstimate(entry), getGuardWidth(entry));
+        return entry.key().isLocator() ? 0 : getLowerBound(getEstimate(entry), getGuardWidth(entry));
     }
 
     public static long getLowerBound(long estimate, long guardWidth) {

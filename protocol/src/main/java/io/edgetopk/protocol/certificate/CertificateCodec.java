@@ -84,7 +84,7 @@ public final class CertificateCodec {
             coverage.windowStartMs(),
             coverage.windowEndMs(),
             coverage.weighted() ? 1 : 0,
-            (coverage.stopped() ? 1 : 0) + (coverage.lacksInput() ? 2 : 0),
+            (coverage.stopped() ? 1 : 0) + (coverage.lacksInput() ? 2 : 0) + (coverage.findsLocators() ? 4 : 0),
             Objects.hashCode(certificate.backlog().tieKey())
         }) {
             digest = Estimator.extendDigest(digest, value);

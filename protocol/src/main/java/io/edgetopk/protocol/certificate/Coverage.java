@@ -17,6 +17,7 @@ import java.util.List;
  * @param windowStartMs {@link #NO_WINDOW} for a ranking over all time
  * @param windowEndMs later than the time of every counted event, and not before the start
  * @param lacksInput true if a closing period has omitted an event that came too late, or a sender has not delivered all of it
+ * @param findsLocators true if the site can find every key with a given locator, so that a locator's bound can be exact
  */
 public record Coverage(
         long first,
@@ -28,7 +29,8 @@ public record Coverage(
         long windowStartMs,
         long windowEndMs,
         List<MergedLog> mergedLogs,
-        boolean lacksInput) {
+        boolean lacksInput,
+        boolean findsLocators) {
     public static final long NO_WINDOW = Long.MIN_VALUE;
 
     /** At 10 Gbit/s, a site's ranking by bytes reaches this after 29 years. */
@@ -36,6 +38,32 @@ public record Coverage(
 
     /** The log of a retired site, whose events at {@code first..watermark} are included. */
     public record MergedLog(long logId, long first, long watermark) {}
+
+    /** Creates a coverage of a site that cannot find its keys by locator. */
+    public Coverage(
+            long first,
+            long watermark,
+            long progress,
+            long total,
+            boolean weighted,
+            boolean stopped,
+            long windowStartMs,
+            long windowEndMs,
+            List<MergedLog> mergedLogs,
+            boolean lacksInput) {
+        this(
+                first,
+                watermark,
+                progress,
+                total,
+                weighted,
+                stopped,
+                windowStartMs,
+                windowEndMs,
+                mergedLogs,
+                lacksInput,
+                false);
+    }
 
     /** Creates a coverage that lacks no input. */
     public Coverage(
@@ -54,6 +82,21 @@ public record Coverage(
     /** Returns the coverage of a log's first {@code watermark} events, with unit weights. */
     public static Coverage createAllTime(long watermark) {
         return new Coverage(1, watermark, watermark, watermark, false, false, NO_WINDOW, NO_WINDOW, List.of());
+    }
+
+    public Coverage withFindsLocators(boolean newValue) {
+        return new Coverage(
+                first,
+                watermark,
+                progress,
+                total,
+                weighted,
+                stopped,
+                windowStartMs,
+                windowEndMs,
+                mergedLogs,
+                lacksInput,
+                newValue);
     }
 
     public boolean hasWindow() {

@@ -125,6 +125,7 @@ final class CoverageCodec {
             writer.writeUnsigned(merged.watermark());
         });
         writer.writeBoolean(coverage.lacksInput());
+        writer.writeBoolean(coverage.findsLocators());
     }
 
     static Coverage readCoverage(BitReader reader) {
@@ -139,6 +140,7 @@ final class CoverageCodec {
                 reader.readLong(),
                 List.copyOf(reader.readList(
                         () -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned(), reader.readUnsigned()))),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
@@ -160,6 +162,7 @@ final class CoverageCodec {
                 base.windowStartMs() + startSeconds * MS_PER_SECOND,
                 base.windowEndMs() + endSeconds * MS_PER_SECOND,
                 base.mergedLogs(),
-                base.lacksInput());
+                base.lacksInput(),
+                base.findsLocators());
     }
 }

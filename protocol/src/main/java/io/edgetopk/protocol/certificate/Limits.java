@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 
 /**
  * The part of a plan that covers all keys of a site.
@@ -10,8 +11,17 @@ import io.edgetopk.protocol.Key;
  * @param holdCut true if the site must keep its cut until a later plan releases it
  * @param dormancyThreshold with more units than this, the site makes keys without events dormant; 0 for never
  * @param precisionBits if not 0, a reported sum of weights is rounded to this many significant bits
+ * @param locatorBits the width of the cluster's locators
+ * @param allowsLocators false if the site should state every key by name
  */
-public record Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
+public record Limits(
+        long borderShare,
+        int capacity,
+        boolean holdCut,
+        int dormancyThreshold,
+        int precisionBits,
+        int locatorBits,
+        boolean allowsLocators) {
 
     /** About what an entry takes in memory apart from its key. */
     public static final int BYTES_PER_UNIT = 128;
@@ -35,12 +45,22 @@ public record Limits(long borderShare, int capacity, boolean holdCut, int dorman
         this(borderShare, capacity, holdCut, 0, 0);
     }
 
+    /** Creates limits without locators. */
+    public Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
+        this(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, Locators.MAX_BIT_COUNT, false);
+    }
+
+    public Limits withLocators(int bitCount, boolean areAllowed) {
+        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, bitCount, areAllowed);
+    }
+
     public Limits withPrecision(int newPrecisionBits) {
-        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits);
+        return new Limits(
+                borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits, locatorBits, allowsLocators);
     }
 
     public Limits withoutHeldCut() {
-        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits);
+        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits, locatorBits, allowsLocators);
     }
 
     /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.Payload;
@@ -85,6 +86,8 @@ public final class PlanCodec {
         writer.writeBoolean(limits.holdCut());
         writer.writeUnsigned(limits.dormancyThreshold());
         writer.writeUnsigned(limits.precisionBits());
+        writer.writeUnsigned((long) Locators.MAX_BIT_COUNT - limits.locatorBits());
+        writer.writeBoolean(limits.allowsLocators());
     }
 
     static Limits readLimits(BitReader reader) {
@@ -93,7 +96,9 @@ public final class PlanCodec {
                 reader.readInt("capacity", 0, Limits.MAX_CAPACITY),
                 reader.readBoolean(),
                 reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY),
-                reader.readInt("precisionBits", 0, Limits.MAX_PRECISION_BITS));
+                reader.readInt("precisionBits", 0, Limits.MAX_PRECISION_BITS),
+                Locators.MAX_BIT_COUNT - reader.readInt("unused locator bits", 0, Locators.MAX_BIT_COUNT - 1),
+                reader.readBoolean());
     }
 
     static void writeRule(BitWriter writer, Rule rule, int reference) {

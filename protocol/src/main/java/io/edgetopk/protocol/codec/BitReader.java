@@ -112,6 +112,15 @@ public final class BitReader {
 
     public Key readKey() {
         byte[] bytes = readBytes();
+        return bytes.length == 0 ? Key.ofLocator((int) readBits(Integer.SIZE)) : createName(bytes);
+    }
+
+    /** Like {@link #readKey}, where a locator is malformed. */
+    public Key readName() {
+        return createName(readBytes());
+    }
+
+    private static Key createName(byte[] bytes) {
         return Key.copyOf(bytes, 0, (int) checkRange("key length", bytes.length, 1, Key.MAX_LENGTH));
     }
 

@@ -116,8 +116,14 @@ public final class BitWriter {
         writeBytes(text.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** A locator is an empty name, followed by its value. */
     public void writeKey(Key key) {
-        writeBytes(key.toByteArray());
+        if (key.isLocator()) {
+            writeBytes(new byte[0]);
+            writeBits(key.getLocatorValue(), Integer.SIZE);
+        } else {
+            writeBytes(key.toByteArray());
+        }
     }
 
     public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {

@@ -115,7 +115,9 @@ public final class KeyListCodec {
         for (int byteCount = 0; start > 0 && byteCount < DICTIONARY_BYTES; ) {
             byteCount += knownKeys.get(--start).getLength();
         }
-        return concatenate(knownKeys.subList(start, knownKeys.size()));
+        return concatenate(knownKeys.subList(start, knownKeys.size()).stream()
+                .filter(key -> !key.isLocator())
+                .toList());
     }
 
     private static byte[] concatenate(List<Key> keys) {

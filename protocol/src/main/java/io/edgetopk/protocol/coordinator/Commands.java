@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
@@ -31,7 +32,12 @@ public final class Commands {
      * @param roster sites that must report before the first answer; empty for a new cluster
      */
     public static byte[] initialize(long clusterId, List<String> roster) {
-        return CommandCodec.encode(new Command.Initialize(clusterId, roster));
+        return initialize(clusterId, Locators.MAX_BIT_COUNT, roster);
+    }
+
+    /** Forms a cluster whose locators have {@code locatorBits} bits. */
+    public static byte[] initialize(long clusterId, int locatorBits, List<String> roster) {
+        return CommandCodec.encode(new Command.Initialize(clusterId, locatorBits, roster));
     }
 
     /** Stops treating an unreachable site as a fault. Its last certificate stays in the sum. */

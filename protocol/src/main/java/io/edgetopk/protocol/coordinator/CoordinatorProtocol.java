@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LinkProtocol;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -331,8 +332,15 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return findRanking(rankingName).filter(ranking -> !ranking.needsVerification()).stream()
                 .flatMap(ranking -> Stream.of(ranking.getAllScope(), ranking.getReachableScope())
                         .map(scope -> new Verification(
-                                RankingState.getCertificates(scope.sites()), ranking.getDormantKeys(), scope.result())))
+                                RankingState.getCertificates(scope.sites()),
+                                ranking.getDormantKeys(),
+                                ranking.getLocators(),
+                                scope.result())))
                 .toList();
+    }
+
+    public Locators getLocators() {
+        return state.rankings.getLocators();
     }
 
     public OptionalLong getClusterId() {

@@ -6,11 +6,13 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.LocatorListCodec;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the link once, and after that its number does. A number is exact: one that the receiver lacks ends the session.
  *
  * <p>Only the frames of one direction and one {@link Lane} are in order, so each of those four has its own table.
+ * Locators are not remembered: a number would save little, and would displace a name.
  */
 public final class KeyNames {
     /** A table gains one window in this time. A frame that is longer in transit can refer to a dropped key, which ends the session. */
@@ -35,8 +38,10 @@ public final class KeyNames {
     /** Longer keys are not remembered, which bounds a session's memory. */
     private static final int MAX_KEY_LENGTH = 256;
 
-    /** For estimates: what a number takes, and a new URL relative to its length. */
+    /** For estimates: what a number and a locator take, and a new URL relative to its length. */
     private static final int NUMBER_BYTES = 2;
+
+    private static final double LOCATOR_BYTES = 3.5;
 
     private static final double COMPRESSION_RATIO = 0.6;
 
@@ -65,11 +70,17 @@ public final class KeyNames {
     }
 
     /**
-     * The numbers of a frame's keys. {@code reader} is at its new keys.
+     * The locators of a frame, and the numbers of its names. {@code reader} is at its new names.
      *
+     * @param locatorIndexes the positions of {@code locators} among all keys
      * @param foreignKeys those in other tables than the frame's own, by reference
      */
-    private record Header(BitReader reader, LongArrayList references, Map<Long, Key> foreignKeys) {}
+    private record Header(
+            BitReader reader,
+            List<Key> locators,
+            BitSet locatorIndexes,
+            LongArrayList references,
+            Map<Long, Key> foreignKeys) {}
 
     private final Queue<DeferredKeys> deferredKeys = new ArrayDeque<>();
     private long deferredKeyCount;
@@ -94,10 +105,12 @@ public final class KeyNames {
     public int estimateByteCount(List<Key> keys, boolean hasAllBulkArrived) {
         return (int) keys.stream()
                 .distinct()
-                .mapToDouble(key -> NUMBER_BYTES
-                        + (findReference(key, hasAllBulkArrived) == NO_REFERENCE
-                                ? COMPRESSION_RATIO * key.getLength()
-                                : 0))
+                .mapToDouble(key -> key.isLocator()
+                        ? LOCATOR_BYTES
+                        : NUMBER_BYTES
+                                + (findReference(key, hasAllBulkArrived) == NO_REFERENCE
+                                        ? COMPRESSION_RATIO * key.getLength()
+                                        : 0))
                 .sum();
     }
 
@@ -118,9 +131,16 @@ public final class KeyNames {
         List<Key> newKeys = new ArrayList<>();
         long[] previousNumbers = new long[tables.size()];
         BitWriter writer = new BitWriter();
-        writer.writeUnsigned(keys.size());
+        List<Key> names = keys.stream().filter(key -> !key.isLocator()).toList();
+        writer.writeUnsigned(names.size());
+        writer.writeUnsigned((long) keys.size() - names.size());
+        if (!names.isEmpty() && names.size() < keys.size()) {
+            keys.forEach(key -> writer.writeBoolean(key.isLocator()));
+        }
+        LocatorListCodec.writeLocators(
+                writer, keys.stream().filter(Key::isLocator).toList());
         int rememberedCount = 0;
-        for (Key key : keys) {
+        for (Key key : names) {
             long reference = findReference(key, lane == Lane.BULK || hasAllBulkArrived);
             writer.writeBoolean(reference != NO_REFERENCE);
             if (reference != NO_REFERENCE) {
@@ -173,7 +193,15 @@ public final class KeyNames {
         Map<Long, Key> foreignKeys = new HashMap<>();
         long[] previousNumbers = new long[tables.size()];
         LongArrayList received = new LongArrayList();
-        for (int remaining = bytes.length == 0 ? 0 : reader.readInt("key count"); remaining > 0; remaining--) {
+        int nameCount = bytes.length == 0 ? 0 : reader.readInt("name count", 0, Byte.SIZE * bytes.length);
+        int locatorCount = bytes.length == 0 ? 0 : reader.readInt("locator count", 0, bytes.length);
+        BitSet locatorIndexes = new BitSet();
+        for (int index = 0; locatorCount > 0 && index < nameCount + locatorCount; index++) {
+            locatorIndexes.set(index, nameCount == 0 || reader.readBoolean());
+        }
+        checkRange("locator count", locatorIndexes.cardinality(), locatorCount, locatorCount);
+        List<Key> locators = LocatorListCodec.readLocators(reader, locatorCount);
+        for (int remaining = nameCount; remaining > 0; remaining--) {
             if (reader.readBoolean()) {
                 int index = (int) reader.readBits(TABLE_BITS) ^ RECEIVED;
                 previousNumbers[index] += reader.readSigned(NUMBER_ORDER);
@@ -189,7 +217,7 @@ public final class KeyNames {
                 received.add(NO_REFERENCE);
             }
         }
-        return new Header(reader, received, foreignKeys);
+        return new Header(reader, locators, locatorIndexes, received, foreignKeys);
     }
 
     private static int getReceivedTableIndex(Lane lane) {
@@ -220,6 +248,16 @@ public final class KeyNames {
                 rememberKey(tableIndex, key);
             }
             keys.add(key);
+        }
+        return insertLocators(keys, header);
+    }
+
+    private static List<Key> insertLocators(List<Key> names, Header header) {
+        Iterator<Key> remainingNames = names.iterator();
+        Iterator<Key> remainingLocators = header.locators().iterator();
+        List<Key> keys = new ArrayList<>(names.size() + header.locators().size());
+        while (remainingNames.hasNext() || remainingLocators.hasNext()) {
+            keys.add((header.locatorIndexes().get(keys.size()) ? remainingLocators : remainingNames).next());
         }
         return keys;
     }

@@ -187,7 +187,7 @@ public final class MessageCodec {
             case PUBLISHED -> new Message.Published(reader.readUnsigned());
             case PROBE -> new Probe();
             case FORK_CHECK -> new ForkCheck(reader.readLong(), reader.readUnsigned());
-            case COUNT_QUERY -> new CountQuery(reader.readUnsigned(), reader.readInt("ranking id"), reader.readKey());
+            case COUNT_QUERY -> new CountQuery(reader.readUnsigned(), reader.readInt("ranking id"), reader.readName());
             case COUNT_REPLY ->
                 new CountReply(
                         reader.readUnsigned(),

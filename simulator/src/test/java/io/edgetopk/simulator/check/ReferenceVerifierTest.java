@@ -51,7 +51,9 @@ final class ReferenceVerifierTest {
             boolean requiresExactCounts = random.nextInt(10) == 0;
             verifier.replaceAll(Map.copyOf(certificates));
             VerificationResult result = verifier.verify(random.nextInt(1, 5), requiresExactCounts);
-            ReferenceVerifier.checkResult(new Verification(certificates, dormantKeys, result), requiresExactCounts);
+            ReferenceVerifier.checkResult(
+                    new Verification(certificates, dormantKeys, Locators.createForCluster(1), result),
+                    requiresExactCounts);
             provedCount += result.isProved() ? 1 : 0;
         }
         assertThat(provedCount).as("both verdicts are common").isBetween(STEP_COUNT / 10, STEP_COUNT * 9 / 10);

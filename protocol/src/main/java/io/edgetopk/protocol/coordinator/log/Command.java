@@ -30,7 +30,7 @@ public sealed interface Command {
         }
     }
 
-    record Initialize(long clusterId, List<String> roster) implements Command {}
+    record Initialize(long clusterId, int locatorBits, List<String> roster) implements Command {}
 
     record Retire(String siteId) implements Command {}
 

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.log;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -72,6 +73,7 @@ public final class CommandCodec {
         } else if (command instanceof Initialize initialize) {
             writer.writeEnum(CommandType.INITIALIZE);
             writer.writeLong(initialize.clusterId());
+            writer.writeUnsigned(initialize.locatorBits());
             writer.writeList(initialize.roster(), writer::writeString);
         } else if (command instanceof Retire retire) {
             writer.writeEnum(CommandType.RETIRE);
@@ -115,7 +117,11 @@ public final class CommandCodec {
                         readSettings(reader),
                         reader.readList(() -> reader.readInt("rankingId")),
                         reader.readList(() -> readUpdate(reader, certifyCodec)));
-            case INITIALIZE -> new Initialize(reader.readLong(), reader.readList(reader::readString));
+            case INITIALIZE ->
+                new Initialize(
+                        reader.readLong(),
+                        reader.readInt("locatorBits", 1, Locators.MAX_BIT_COUNT),
+                        reader.readList(reader::readString));
             case CONDITIONAL -> new Command.Conditional(Precondition.read(reader), decode(reader.readBytes()));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString(), reader.readBoolean());

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -70,7 +71,7 @@ public record ImportedState(
     /** Returns a snapshot of the state that continues this one, in consecutive chunks. */
     public List<byte[]> encodeSnapshot() {
         ReplicatedState state = new ReplicatedState();
-        state.setClusterId(clusterId);
+        state.setClusterId(clusterId, Locators.MAX_BIT_COUNT);
         state.sites.versionEra = versionEra;
         state.rankings.maxDeletedVersion = maxDeletedVersion;
         state.rankings.options = options;

@@ -42,6 +42,10 @@ public final class RankingRegistry {
         setCatalog(catalog, List.of());
     }
 
+    public Locators getLocators() {
+        return locators;
+    }
+
     void setLocators(Locators newLocators) {
         locators = newLocators;
         getAll().forEach(ranking -> ranking.setLocators(newLocators));

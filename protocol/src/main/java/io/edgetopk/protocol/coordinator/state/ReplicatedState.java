@@ -70,9 +70,10 @@ public final class ReplicatedState {
     public final RollbackCheck rollbackCheck = new RollbackCheck(rankings, sites);
     public final Revisions revisions = new Revisions(this);
 
-    void setClusterId(long newClusterId) {
+    /** The id is the secret of the locators: it is random, known to both ends of every session, and kept by a rebuild. */
+    void setClusterId(long newClusterId, int locatorBits) {
         clusterId = newClusterId;
-        rankings.setLocators(Locators.createForCluster(clusterId));
+        rankings.setLocators(new Locators(clusterId, locatorBits));
     }
 
     public long getClusterId() {
@@ -401,7 +402,7 @@ public final class ReplicatedState {
             return "the roster has " + initialize.roster().size() + " sites, and the limit is "
                     + SiteRegistry.MAX_SITES;
         }
-        setClusterId(initialize.clusterId());
+        setClusterId(initialize.clusterId(), initialize.locatorBits());
         if (initialize.roster().isEmpty()) {
             rankings.setCatalog(RankingCatalog.createInitial(createdAtMs), List.of());
         }

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
@@ -23,6 +24,7 @@ public final class SnapshotCodec {
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
         header.writeLong(state.getClusterId());
+        header.writeUnsigned(state.rankings.getLocators().getBitCount());
         header.writeUnsigned(state.term);
         header.writeLong(state.monotonicMs);
         header.writeUnsigned(state.batchNumber);
@@ -59,7 +61,7 @@ public final class SnapshotCodec {
         BitReader reader = new BitReader(bytes);
         ReplicatedState state = new ReplicatedState();
         reader.readInt("snapshot format version", FormatVersion.LATEST, FormatVersion.LATEST);
-        state.setClusterId(reader.readLong());
+        state.setClusterId(reader.readLong(), reader.readInt("locatorBits", 1, Locators.MAX_BIT_COUNT));
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
