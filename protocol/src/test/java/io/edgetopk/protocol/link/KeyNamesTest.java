@@ -33,8 +33,11 @@ class KeyNamesTest {
         List<Key> names = createKeys(2);
         List<Key> keys = List.of(Key.ofLocator(-1), names.get(0), Key.ofLocator(7), Key.ofLocator(7), names.get(1));
         transfer(site, leader, keys, Lane.ROUTINE);
-        assertThat(leader.deferBulkKeys(site.encodeKeys(keys, Lane.BULK, true, 0)).get()).isEqualTo(keys);
-        assertThat(transfer(leader, site, List.of(Key.ofLocator(7)), Lane.ROUTINE)).isLessThanOrEqualTo(5);
+        assertThat(leader.deferBulkKeys(site.encodeKeys(keys, Lane.BULK, true, 0))
+                        .get())
+                .isEqualTo(keys);
+        assertThat(transfer(leader, site, List.of(Key.ofLocator(7)), Lane.ROUTINE))
+                .isLessThanOrEqualTo(5);
     }
 
     @Test
