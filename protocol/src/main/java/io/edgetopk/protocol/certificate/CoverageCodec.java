@@ -126,6 +126,7 @@ final class CoverageCodec {
             writer.writeUnsigned(merged.watermark());
         });
         writer.writeBoolean(coverage.lacksInput());
+        writer.writeBoolean(coverage.findsLocators());
     }
 
     static Coverage readCoverage(BitReader reader) {
@@ -140,6 +141,7 @@ final class CoverageCodec {
                 reader.readLong(),
                 List.copyOf(reader.readList(
                         () -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned(), reader.readUnsigned()))),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 
@@ -161,6 +163,7 @@ final class CoverageCodec {
                 base.windowStartMs() + startSeconds * MS_PER_SECOND,
                 base.windowEndMs() + endSeconds * MS_PER_SECOND,
                 base.mergedLogs(),
-                base.lacksInput());
+                base.lacksInput(),
+                base.findsLocators());
     }
 }
