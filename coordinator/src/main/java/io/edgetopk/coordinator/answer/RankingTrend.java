@@ -5,12 +5,12 @@ import io.edgetopk.coordinator.state.TrendSnapshot;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.state.AnswerSites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,22 +49,7 @@ public final class RankingTrend {
     }
 
     /** One answer, proved at {@code timeMs} by the monotonic clock of the leader of {@code term}, which may be {@link #NO_TERM}. */
-    public record Sample(long term, long timeMs, long asOfEpochMs, List<Answer.Site> sites, Entries entries) {
-        /** Returns the largest age of a fresh site's cut, or -1 if no site is fresh. */
-        long getMaxLagMs() {
-            return sites.stream()
-                    .filter(site -> !site.stale())
-                    .mapToLong(Answer.Site::lagMs)
-                    .max()
-                    .orElse(-1);
-        }
-
-        boolean matchesSites(List<Answer.Site> others, BiPredicate<Answer.Site, Answer.Site> condition) {
-            return sites.size() == others.size()
-                    && IntStream.range(0, sites.size())
-                            .allMatch(index -> condition.test(sites.get(index), others.get(index)));
-        }
-    }
+    public record Sample(long term, long timeMs, long asOfEpochMs, AnswerSites sites, Entries entries) {}
 
     /** The time between the cuts of {@code start} and those of the latest sample is in {@code [minMs, maxMs]}. */
     private record Interval(Sample start, long minMs, long maxMs) {
@@ -88,12 +73,8 @@ public final class RankingTrend {
     /** {@code stamp} is that of the entry which published {@code answer}. Wall clocks can step, so they measure no interval. */
     public RankingTrend withAnswer(Answer answer, Stamp stamp) {
         List<Sample> kept = new ArrayList<>();
-        Entries earlierEntries = Entries.NONE;
         for (int index = 0; index < samples.size(); index++) {
             Sample sample = samples.get(index);
-            if (sample.matchesSites(answer.sites(), RankingTrend::hasOnlyGrown)) {
-                earlierEntries = sample.entries();
-            }
             long ageMs = stamp.monotonicMs() - sample.timeMs();
             boolean isSpaced = kept.isEmpty()
                     || sample.timeMs() - kept.get(kept.size() - 1).timeMs() >= SAMPLE_INTERVAL_MS;
@@ -114,8 +95,18 @@ public final class RankingTrend {
                 isNewProof ? stamp.monotonicMs() : sameProof.map(Sample::timeMs).orElse(0L),
                 answer.asOfEpochMs(),
                 answer.sites(),
-                raiseLowerBounds(answer, earlierEntries)));
+                raiseLowerBounds(answer, findEarlierEntries(answer.sites()))));
         return new RankingTrend(kept);
+    }
+
+    /** Returns the entries of the latest sample whose events {@code sites} include. */
+    private Entries findEarlierEntries(AnswerSites sites) {
+        for (int index = samples.size() - 1; index >= 0; index--) {
+            if (hasOnlyGrown(samples.get(index).sites(), sites)) {
+                return samples.get(index).entries();
+            }
+        }
+        return Entries.NONE;
     }
 
     /**
@@ -128,7 +119,8 @@ public final class RankingTrend {
         List<Interval> intervals = findIntervals();
         Optional<Interval> keyInterval = intervals.stream()
                 .filter(interval -> hasKeyRates
-                        && interval.start().matchesSites(getLatest().sites(), RankingTrend::hasOnlyGrownInTime))
+                        && hasOnlyGrownInTime(
+                                interval.start().sites(), getLatest().sites()))
                 .findFirst();
         Map<Integer, TopK.Rate> rates = keyInterval
                 .map(interval -> computeKeyRates(interval, isWeighted))
@@ -149,11 +141,13 @@ public final class RankingTrend {
     /** Returns the intervals from each sample to the latest, longest first. */
     private List<Interval> findIntervals() {
         long endMs = getLatest().timeMs();
-        long lagMs = getLatest().getMaxLagMs();
+        long lagMs = getLatest().sites().findMaxFreshLagMs();
         return samples.stream()
                 .filter(sample -> sample.term() == getLatest().term() && lagMs >= 0 && endMs - sample.timeMs() > lagMs)
                 .map(sample -> new Interval(
-                        sample, endMs - sample.timeMs() - lagMs, endMs - sample.timeMs() + sample.getMaxLagMs()))
+                        sample,
+                        endMs - sample.timeMs() - lagMs,
+                        endMs - sample.timeMs() + sample.sites().findMaxFreshLagMs()))
                 .toList();
     }
 
@@ -164,7 +158,9 @@ public final class RankingTrend {
     private Map<Integer, TopK.Rate> computeKeyRates(Interval interval, boolean isWeighted) {
         Entries earlier = interval.start().entries();
         Entries latest = getLatest().entries();
-        long eventIncrease = isWeighted ? Long.MAX_VALUE : sumWatermarks(getLatest()) - sumWatermarks(interval.start());
+        long eventIncrease = isWeighted
+                ? Long.MAX_VALUE
+                : getLatest().sites().sumWatermarks() - interval.start().sites().sumWatermarks();
         int[] earlierIndexes = earlier.findIndexes(latest.keys());
         Map<Integer, TopK.Rate> rates = new HashMap<>();
         for (int index = 0; index < earlierIndexes.length && !earlier.keys().isEmpty(); index++) {
@@ -182,23 +178,22 @@ public final class RankingTrend {
         return rates;
     }
 
-    private static long sumWatermarks(Sample sample) {
-        return sample.sites().stream().mapToLong(Answer.Site::watermark).sum();
-    }
-
     /** Needs only that the sites which are fresh now were fresh at the start, so it continues when a site is lost. */
     private TopK.@Nullable Rate computeEventRate(List<Interval> intervals) {
-        List<Answer.Site> freshSites =
-                getLatest().sites().stream().filter(site -> !site.stale()).toList();
+        AnswerSites sites = getLatest().sites();
         for (Interval interval : intervals) {
-            Map<String, Answer.Site> earlierSites = new HashMap<>();
-            interval.start().sites().forEach(site -> earlierSites.put(site.id(), site));
+            AnswerSites earlier = interval.start().sites();
+            int[] earlierIndexes = sites.findIndexesIn(earlier);
             long increase = 0;
             boolean isComparable = true;
-            for (Answer.Site site : freshSites) {
-                Answer.Site earlier = earlierSites.get(site.id());
-                isComparable &= earlier != null && !earlier.stale() && hasSameLog(earlier, site);
-                increase += earlier == null ? 0 : site.watermark() - earlier.watermark();
+            for (int index = 0; index < sites.size() && isComparable; index++) {
+                int earlierIndex = earlierIndexes[index];
+                if (!sites.isStale(index)) {
+                    isComparable = earlierIndex >= 0
+                            && !earlier.isStale(earlierIndex)
+                            && hasSameLog(earlier, earlierIndex, sites, index);
+                    increase += isComparable ? sites.getWatermark(index) - earlier.getWatermark(earlierIndex) : 0;
+                }
             }
             if (isComparable) {
                 return interval.computeRate(increase, increase);
@@ -225,23 +220,28 @@ public final class RankingTrend {
                 ranking.stream().mapToLong(Answer.RankedKey::countMax).toArray());
     }
 
-    private static boolean hasSameLog(Answer.Site before, Answer.Site after) {
-        return before.id().equals(after.id())
-                && before.generation() == after.generation()
-                && before.watermark() <= after.watermark();
+    private static boolean hasSameLog(AnswerSites before, int beforeIndex, AnswerSites after, int afterIndex) {
+        return before.getId(beforeIndex).equals(after.getId(afterIndex))
+                && before.getGeneration(beforeIndex) == after.getGeneration(afterIndex)
+                && before.getWatermark(beforeIndex) <= after.getWatermark(afterIndex);
     }
 
-    private static boolean hasOnlyGrown(Answer.Site before, Answer.Site after) {
-        return hasSameLog(before, after)
-                && before.first() == after.first()
-                && before.windowStartMs() == after.windowStartMs();
+    private static boolean hasOnlyGrown(AnswerSites before, AnswerSites after) {
+        boolean hasGrown = before.size() == after.size();
+        for (int index = 0; index < before.size() && hasGrown; index++) {
+            hasGrown = hasSameLog(before, index, after, index)
+                    && before.getFirst(index) == after.getFirst(index)
+                    && before.getWindowStartMs(index) == after.getWindowStartMs(index);
+        }
+        return hasGrown;
     }
 
     /** The events of a stale site that has advanced belong to an unknown time. */
-    private static boolean hasOnlyGrownInTime(Answer.Site before, Answer.Site after) {
+    private static boolean hasOnlyGrownInTime(AnswerSites before, AnswerSites after) {
         return hasOnlyGrown(before, after)
-                && before.stale() == after.stale()
-                && (!before.stale() || before.watermark() == after.watermark());
+                && IntStream.range(0, before.size())
+                        .allMatch(index -> before.isStale(index) == after.isStale(index)
+                                && (!before.isStale(index) || before.getWatermark(index) == after.getWatermark(index)));
     }
 
     private Sample getLatest() {

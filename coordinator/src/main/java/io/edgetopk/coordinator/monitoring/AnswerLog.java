@@ -22,6 +22,9 @@ public final class AnswerLog {
     private List<String> lostLogSites = List.of();
     private long nextSiteLogMs;
 
+    /** The last version whose sites were compared. */
+    private long comparedVersion;
+
     public AnswerLog(String rankingName) {
         this.rankingName = rankingName;
     }
@@ -31,13 +34,15 @@ public final class AnswerLog {
             status = answer.status();
             logStatus(answer);
         }
-        if (nowMs >= nextSiteLogMs) {
+        if (nowMs >= nextSiteLogMs && answer.version() != comparedVersion) {
+            comparedVersion = answer.version();
+            List<Answer.Site> flagged = answer.sites().listFlaggedSites();
             unreachableSites =
-                    logIfChanged("Unreachable", unreachableSites, findIds(answer, site -> !site.reachable()), nowMs);
+                    logIfChanged("Unreachable", unreachableSites, findIds(flagged, site -> !site.reachable()), nowMs);
             lostLogSites = logIfChanged(
                     "With a lost log",
                     lostLogSites,
-                    findIds(answer, site -> site.state() == Answer.SiteState.LOG_LOST),
+                    findIds(flagged, site -> site.state() == Answer.SiteState.LOG_LOST),
                     nowMs);
         }
     }
@@ -61,7 +66,7 @@ public final class AnswerLog {
                 LOG.warn(
                         "Ranking {} is degraded; stale: {}",
                         rankingName,
-                        abbreviateIds(findIds(answer, Answer.Site::stale)));
+                        abbreviateIds(findIds(answer.sites().listStaleOrFlaggedSites(), Answer.Site::stale)));
             case BLOCKED ->
                 LOG.warn(
                         "Ranking {} is blocked ({}) by {}",
@@ -71,8 +76,8 @@ public final class AnswerLog {
         }
     }
 
-    private static List<String> findIds(Answer answer, Predicate<Answer.Site> condition) {
-        return answer.sites().stream().filter(condition).map(Answer.Site::id).toList();
+    private static List<String> findIds(List<Answer.Site> sites, Predicate<Answer.Site> condition) {
+        return sites.stream().filter(condition).map(Answer.Site::id).toList();
     }
 
     private static String abbreviateIds(List<String> ids) {

@@ -112,9 +112,7 @@ public final class CoordinatorMetrics {
         metrics.addGauge(
                 "edgetopk_answer_events",
                 "Events in the latest answer: the sum of its watermarks.",
-                () -> getAnswer().map(Answer::sites).orElse(List.of()).stream()
-                        .mapToDouble(Answer.Site::watermark)
-                        .sum());
+                () -> getAnswer().map(answer -> answer.sites().sumWatermarks()).orElse(0L));
     }
 
     private void addSiteMetrics() {
@@ -233,7 +231,7 @@ public final class CoordinatorMetrics {
 
     /** A prefix without a rank, or a view without a fresh site, tells nothing new. */
     private static boolean isAdvancing(Answer current) {
-        return current.sites().stream().anyMatch(site -> !site.stale())
+        return current.sites().hasFreshSite()
                 && (current.scope() != Answer.Scope.PREFIX || !current.ranking().isEmpty());
     }
 
@@ -258,7 +256,7 @@ public final class CoordinatorMetrics {
         return appliedState.get().rankings().values().stream()
                 .flatMap(ranking -> ranking.findAnswer().stream())
                 .filter(answer -> answer.status() != Answer.Status.BLOCKED)
-                .flatMap(answer -> answer.sites().stream())
+                .flatMap(answer -> answer.sites().listStaleOrFlaggedSites().stream())
                 .filter(site -> site.reachable() && site.stale())
                 .map(Answer.Site::id)
                 .collect(Collectors.toSet());

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.state.AnswerSites;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -74,7 +75,7 @@ public record TrendSnapshot(Map<String, RankingTrend> trends, byte[] protocolSna
             long term = reader.readLong();
             long timeMs = reader.readLong();
             long asOfEpochMs = reader.readLong();
-            List<Answer.Site> sites = reader.readList(() -> readSite(reader));
+            AnswerSites sites = AnswerSites.of(reader.readList(() -> readSite(reader)));
             List<Key> keys = reader.readList(() -> allKeys.get(reader.readInt("key index", 0, allKeys.size() - 1)));
             var entries =
                     new RankingTrend.Entries(keys, readCounts(reader, keys.size()), readCounts(reader, keys.size()));

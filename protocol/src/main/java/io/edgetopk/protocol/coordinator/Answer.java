@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.state.AnswerSites;
 import io.edgetopk.protocol.coordinator.state.LateAdoptions;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import java.math.BigInteger;
@@ -26,10 +27,37 @@ public record Answer(
         List<String> blockedBy,
         @Nullable BlockedReason blockedReason,
         List<RankedKey> ranking,
-        List<Site> sites,
+        AnswerSites sites,
         List<String> excludedSites,
         @Nullable BigInteger total,
         @Nullable Scope scope) {
+
+    /** {@code sites} is in order of id. */
+    public Answer(
+            long version,
+            int k,
+            Status status,
+            long asOfEpochMs,
+            List<String> blockedBy,
+            @Nullable BlockedReason blockedReason,
+            List<RankedKey> ranking,
+            List<Site> sites,
+            List<String> excludedSites,
+            @Nullable BigInteger total,
+            @Nullable Scope scope) {
+        this(
+                version,
+                k,
+                status,
+                asOfEpochMs,
+                blockedBy,
+                blockedReason,
+                ranking,
+                AnswerSites.of(sites),
+                excludedSites,
+                total,
+                scope);
+    }
     /** Which of a ranking's answers the current view shows. Declaration order is part of the snapshot format. */
     public enum Scope {
         ALL,

@@ -76,7 +76,7 @@ final class ClusterRebuild {
 
     private void recordFeatures() {
         for (Answer.Site site :
-                context.checker.getDefault().getLatest().map(Answer::sites).orElse(List.of())) {
+                context.checker.getDefault().getLatest().<List<Answer.Site>>map(Answer::sites).orElse(List.of())) {
             if (site.mergedInto() != null) {
                 context.features.add(Feature.REBUILD_AFTER_MERGE);
             } else if (site.generation() > 1) {

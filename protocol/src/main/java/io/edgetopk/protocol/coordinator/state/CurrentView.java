@@ -4,12 +4,10 @@ import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Answer.Scope;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * same content on every replica (journal/current-view.md).
  */
 public final class CurrentView {
-    private static final Comparator<Answer.Site> BY_POSITION = Comparator.comparingInt(Answer.Site::generation)
-            .thenComparingLong(Answer.Site::watermark)
-            .thenComparingLong(Answer.Site::windowStartMs);
-
     private final Map<Scope, Publication> publications;
     private @Nullable Answer answer;
 
@@ -57,12 +51,12 @@ public final class CurrentView {
         }
     }
 
-    void writeSnapshot(BitWriter writer) {
-        writer.writeBoolean(answer != null);
-        if (answer != null) {
-            writer.writeEnum(Objects.requireNonNull(answer.scope()));
-            writer.writeLong(answer.version());
-        }
+    Consumer<BitWriter> captureSnapshot() {
+        Answer captured = answer;
+        return writer -> writer.writeNullable(captured, shown -> {
+            writer.writeEnum(Objects.requireNonNull(shown.scope()));
+            writer.writeLong(shown.version());
+        });
     }
 
     /** The publications are restored already. */
@@ -77,13 +71,28 @@ public final class CurrentView {
      * Returns true if {@code other} has a later generation, watermark or window for one of {@code sites}. The times of
      * two proofs do not show which is later, because the leader's wall clock can go back.
      */
-    private static boolean isAnyBehind(Stream<Answer.Site> sites, @Nullable Answer other) {
+    private static boolean isAnyBehind(AnswerSites sites, boolean isOnlyStale, @Nullable Answer other) {
         if (other == null) {
             return false;
         }
-        Map<String, Answer.Site> otherSites =
-                other.sites().stream().collect(Collectors.toMap(Answer.Site::id, site -> site));
-        return sites.anyMatch(site -> BY_POSITION.compare(site, otherSites.getOrDefault(site.id(), site)) < 0);
+        int[] otherIndexes = sites.findIndexesIn(other.sites());
+        for (int index = 0; index < otherIndexes.length; index++) {
+            if (otherIndexes[index] >= 0
+                    && (!isOnlyStale || sites.isStale(index))
+                    && isBehind(sites, index, other.sites(), otherIndexes[index])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isBehind(AnswerSites sites, int index, AnswerSites other, int otherIndex) {
+        if (sites.getGeneration(index) != other.getGeneration(otherIndex)) {
+            return sites.getGeneration(index) < other.getGeneration(otherIndex);
+        } else if (sites.getWatermark(index) != other.getWatermark(otherIndex)) {
+            return sites.getWatermark(index) < other.getWatermark(otherIndex);
+        }
+        return sites.getWindowStartMs(index) < other.getWindowStartMs(otherIndex);
     }
 
     /** Returns the answer of {@code scope} unless it is blocked, or a change to it would move a site back. */
@@ -92,7 +101,7 @@ public final class CurrentView {
         boolean isShown = answer != null && answer.scope() == scope;
         return source == null
                         || source.status() == Answer.Status.BLOCKED
-                        || (!isShown && isAnyBehind(source.sites().stream(), answer))
+                        || (!isShown && isAnyBehind(source.sites(), /* isOnlyStale= */ false, answer))
                 ? null
                 : source;
     }
@@ -100,9 +109,12 @@ public final class CurrentView {
     /** The ranking over no site at all is proved too, but says less than any prefix. */
     private Scope selectScope() {
         Answer all = findUsableSource(Scope.ALL);
+        if (all != null && !all.sites().hasStaleSite()) {
+            return Scope.ALL;
+        }
         Answer reachable = findUsableSource(Scope.REACHABLE);
         // The main answer is blocked only once all of its sites are stale, which can be a tick after the first is.
-        if (all != null && !isAnyBehind(all.sites().stream().filter(Answer.Site::stale), reachable)) {
+        if (all != null && !isAnyBehind(all.sites(), /* isOnlyStale= */ true, reachable)) {
             return Scope.ALL;
         } else if (reachable != null && !reachable.sites().isEmpty()) {
             return Scope.REACHABLE;

@@ -23,7 +23,7 @@ public final class LateAdoptions {
     /** No position. */
     public static final long NO_GAP = 0;
 
-    private static final long OPEN_END = Long.MAX_VALUE;
+    static final long OPEN_END = Long.MAX_VALUE;
 
     /** Declaration order is part of the snapshot format. */
     private enum Phase {
@@ -31,6 +31,16 @@ public final class LateAdoptions {
         EXPECTED,
         ABSENT,
         ADOPTED
+    }
+
+    /** The events of a site from position {@code first} to before its adoption. None is later than {@code endMs}. */
+    record Gap(long first, long endMs) {
+        static final Gap NONE = new Gap(NO_GAP, OPEN_END);
+
+        /** Returns {@code first} if an answer that starts at {@code answerFirst} and {@code windowStartMs} has this gap, or else {@link #NO_GAP}. */
+        long findFirst(long answerFirst, long windowStartMs) {
+            return first < answerFirst && windowStartMs <= endMs ? first : NO_GAP;
+        }
     }
 
     /** @param endMs no event of the gap is later */
@@ -48,15 +58,11 @@ public final class LateAdoptions {
                 (siteId, watermark) -> putAdoption(siteId, new Adoption(Phase.ABSENT, watermark + 1, OPEN_END)));
     }
 
-    /** Returns the first position of the gap that an answer with this {@code first} and window has at the site, or {@link #NO_GAP}. */
-    long findGapFirst(String siteId, long first, long windowStartMs) {
+    Gap getGap(String siteId) {
         Adoption adoption = adoptions.get(siteId);
-        if (adoption == null) {
-            return NO_GAP;
-        }
-        boolean hasGap =
-                adoption.phase() != Phase.EXPECTED && adoption.gapFirst() < first && windowStartMs <= adoption.endMs();
-        return hasGap ? adoption.gapFirst() : NO_GAP;
+        return adoption == null || adoption.phase() == Phase.EXPECTED
+                ? Gap.NONE
+                : new Gap(adoption.gapFirst(), adoption.endMs());
     }
 
     /** Call at the ranking's creation. Returns the watermarks of the sites that are absent already. A merged site's log has ended. */

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.message.Message.StreamId;
-import io.edgetopk.protocol.ranking.SiteEntry;
 
 /** The replicated state of one site in one ranking. Only this package writes to it. */
 public final class RankedSite {
@@ -54,16 +53,9 @@ public final class RankedSite {
         return ranking.selectsSite(site);
     }
 
-    /** Returns the site's {@link SiteRecord#lostBeforeMs}, unless the ranking counts no event before it. */
-    long getLostBeforeMs(long windowStartMs) {
-        return site.lostBeforeMs > Math.max(windowStartMs, ranking.getCreatedAtMs())
-                ? site.lostBeforeMs
-                : SiteEntry.NO_LOSS;
-    }
-
-    /** See {@link LateAdoptions#findGapFirst}. */
+    /** See {@link LateAdoptions.Gap#findFirst}. */
     public long findGapFirst(long first, long windowStartMs) {
-        return ranking.lateAdoptions.findGapFirst(site.id, first, windowStartMs);
+        return ranking.lateAdoptions.getGap(site.id).findFirst(first, windowStartMs);
     }
 
     public long getRetiredAtMs() {

@@ -12,50 +12,72 @@ import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.math.BigInteger;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A set of sites, all or only the reachable ones, with what their certificates prove.
- *
- * @param sites has no site that is merged into another
- * @param impreciseSites those whose certificates leave open a count that the proof needs
- */
-public record RankingScope(
-        List<RankedSite> sites,
-        MergedSites mergedSites,
-        VerificationResult result,
-        List<RankedSite> impreciseSites,
+/** A set of sites, all or only the reachable ones, with what their certificates prove. It is valid until one of them changes. */
+public final class RankingScope {
+    private final List<RankedSite> sites;
 
-        boolean hasDormantKeys,
-        int siteCapacity) {
-    static final RankingScope EMPTY = new RankingScope(
-            List.of(),
-            MergedSites.NONE,
-            new Verifier(new DormantKeys(), Locators.createForCluster(0)).verify(1, false),
-            List.of(),
-            false,
-            1);
+    /** Those of {@link #sites} in the ranking's {@link SiteTable}. */
+    private final BitSet rows;
+
+    private final MergedSites mergedSites;
+    private final SitePositions positions;
+    private final Verifier verifier;
+    private final VerificationResult result;
+    private final @Nullable BigInteger total;
+    private final int siteCapacity;
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
-    /** {@code verifier} has the certificates of {@code sites}. */
-    static RankingScope verify(
-            List<RankedSite> sites,
+    /** Verifies the sites at {@code rows} of {@code table}, whose certificates {@code verifier} has. */
+    RankingScope(
+            SiteTable table,
+            BitSet rows,
             MergedSites mergedSites,
             Verifier verifier,
             CoordinatorSettings settings,
             int siteCapacity) {
-        VerificationResult result = verifier.verify(settings.k(), settings.exactCounts());
+        this.rows = rows;
+        this.mergedSites = mergedSites;
+        this.verifier = verifier;
+        this.siteCapacity = siteCapacity;
+        sites = table.listSites(rows);
+        positions = table.capturePositions(rows, mergedSites);
+        result = verifier.verify(settings.k(), settings.exactCounts());
+        total = result.limitReached() || !mergedSites.conflictingSiteIds().isEmpty() ? null : table.sumTotals(rows);
+    }
+
+    /** Returns the scope of a ranking that has not been verified. */
+    static RankingScope createEmpty(SiteTable table) {
+        var verifier = new Verifier(new DormantKeys(), Locators.createForCluster(0));
         return new RankingScope(
-                sites,
-                mergedSites,
-                result,
-                findImpreciseSites(sites, verifier, result),
-                verifier.hasDormantKeys(),
-                siteCapacity);
+                table, new BitSet(), MergedSites.NONE, verifier, new CoordinatorSettings(1, false, 1), 1);
+    }
+
+    /** Returns the sites in order of id, without those that are merged into another. */
+    public List<RankedSite> sites() {
+        return sites;
+    }
+
+    public MergedSites mergedSites() {
+        return mergedSites;
+    }
+
+    public VerificationResult result() {
+        return result;
+    }
+
+    public int siteCapacity() {
+        return siteCapacity;
+    }
+
+    /** Returns the positions of the sites, and of those merged into them. */
+    SitePositions positions() {
+        return positions;
     }
 
     boolean isProved() {
@@ -68,13 +90,8 @@ public record RankingScope(
 
     /** Returns the sum of all keys' counts, or null if a site has stopped counting or an event could count twice. */
     @Nullable
-    BigInteger sumTotals() {
-        return result.limitReached() || !mergedSites.conflictingSiteIds().isEmpty()
-                ? null
-                : sites.stream()
-                        .map(site ->
-                                BigInteger.valueOf(site.certificate.coverage().total()))
-                        .reduce(BigInteger.ZERO, BigInteger::add);
+    BigInteger total() {
+        return total;
     }
 
     /** Returns true if a site has half of its capacity, or may have less only because keys have become dormant. */
@@ -82,11 +99,11 @@ public record RankingScope(
         return sites.stream()
                 .map(site -> site.certificate)
                 .anyMatch(certificate -> certificate.limits().dormancyThreshold() > 0
-                        || hasDormantKeys
+                        || verifier.hasDormantKeys()
                         || certificate.getCapacityUnits() > siteCapacity / 2);
     }
 
-    Blockage explainBlockage(Collection<RankedSite> allSites) {
+    Blockage explainBlockage(SiteTable table) {
         if (!mergedSites.conflictingSiteIds().isEmpty()) {
             return new Blockage(BlockedReason.MERGE_CONFLICT, mergedSites.conflictingSiteIds());
         } else if (result.limitReached()) {
@@ -96,36 +113,26 @@ public record RankingScope(
                             .filter(site -> site.certificate.coverage().stopped())
                             .toList()));
         }
-        List<RankedSite> backlogged = sites.stream()
-                .filter(site -> site.isReachable() && site.certificate.backlog().growing())
-                .toList();
+        List<RankedSite> backlogged = table.listBackloggedSites(rows);
         if (!backlogged.isEmpty()) {
             return new Blockage(BlockedReason.LINK_LIMIT, getIds(backlogged));
         }
-        List<RankedSite> excludedHolders = allSites.stream()
-                .filter(site -> !site.isReachable()
-                        && site.certificate.limits().dormancyThreshold() > 0
-                        && !sites.contains(site))
+        List<RankedSite> unreachableSites = table.listUnreachableSites();
+        List<RankedSite> excludedHolders = unreachableSites.stream()
+                .filter(site -> site.certificate.limits().dormancyThreshold() > 0 && !rows.get(site.row))
                 .filter(site -> !mergedSites.merges().containsKey(site.getId()))
                 .toList();
         if (!excludedHolders.isEmpty() && result.hasUnprovedDormantKey()) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(excludedHolders));
         }
-        List<RankedSite> unreachable =
-                impreciseSites.stream().filter(site -> !site.isReachable()).toList();
-        List<RankedSite> full =
-                impreciseSites.stream().filter(site -> isFull(site.certificate)).toList();
+        List<RankedSite> unreachable = selectImpreciseSites(unreachableSites);
+        List<RankedSite> full = selectImpreciseSites(table.listFullSites(siteCapacity));
         if (!unreachable.isEmpty() && !isBlockedByBordersOf(full)) {
             return new Blockage(BlockedReason.UNREACHABLE_SITES, getIds(unreachable));
         }
         return full.isEmpty()
-                ? new Blockage(BlockedReason.RESOLVING, getIds(impreciseSites))
+                ? new Blockage(BlockedReason.RESOLVING, getIds(selectImpreciseSites(sites)))
                 : new Blockage(BlockedReason.STATE_LIMIT, getIds(full));
-    }
-
-    /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
-    private boolean isFull(Certificate certificate) {
-        return certificate.isAtCapacity(siteCapacity - certificate.limits().getMaxReservedUnits());
     }
 
     /**
@@ -144,14 +151,11 @@ public record RankingScope(
         return borderSum > 0 && borderSum >= result.getKthEstimate() - nextEstimate;
     }
 
-    private static List<RankedSite> findImpreciseSites(
-            List<RankedSite> sites, Verifier verifier, VerificationResult result) {
-        if (result.isProved()) {
-            return List.of();
-        } else if (!result.borderProved()) {
-            return sites.stream()
-                    .filter(site -> site.certificate.getBorder() > 0)
-                    .toList();
+    /** Returns those of {@code candidates} that are in this scope, and whose certificates leave open a count that the proof needs. */
+    private List<RankedSite> selectImpreciseSites(List<RankedSite> candidates) {
+        Stream<RankedSite> included = candidates.stream().filter(site -> rows.get(site.row));
+        if (!result.borderProved()) {
+            return included.filter(site -> site.certificate.getBorder() > 0).toList();
         }
         KeyTable keys = verifier.getKeyTable();
         BitSet unprovedIds = new BitSet();
@@ -159,8 +163,7 @@ public record RankingScope(
                 .mapToInt(keys::findId)
                 .filter(id -> id != KeyTable.NO_ID)
                 .forEach(unprovedIds::set);
-        return sites.stream()
-                .filter(site -> isImprecise(
+        return included.filter(site -> isImprecise(
                         verifier.getCertificate(site.getId()),
                         unprovedIds,
                         result.unprovedKeys().size()))

@@ -6,23 +6,13 @@ import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import io.edgetopk.protocol.coordinator.Answer;
-import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
-import io.edgetopk.protocol.coordinator.Answer.RankedKey;
-import io.edgetopk.protocol.coordinator.Answer.SiteState;
-import io.edgetopk.protocol.coordinator.state.Publication.Position;
-import io.edgetopk.protocol.coordinator.state.Publication.Proof;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The answers and certificates of one ranking in a snapshot. Each tracked key is stored once, in a table. */
 final class RankingSnapshotCodec {
@@ -39,14 +29,12 @@ final class RankingSnapshotCodec {
      * adds them, on any thread, and returns all of the writer's content in consecutive chunks.
      */
     static Supplier<List<byte[]>> startEncoding(BitWriter writer, RankingState ranking) {
-        writePublication(writer, ranking.publication);
-        writePublication(writer, ranking.reachablePublication);
-        writePublication(writer, ranking.prefixPublication);
-        ranking.currentView.writeSnapshot(writer);
+        Consumer<BitWriter> answers = ranking.captureAnswers();
         List<Certificate> certificates =
                 ranking.sites.values().stream().map(site -> site.certificate).toList();
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
         return () -> {
+            answers.accept(writer);
             ChunkWriter chunks = new ChunkWriter(writer);
             dormantKeys.accept(chunks::getWriter);
             writeCertificates(chunks, certificates);
@@ -56,10 +44,7 @@ final class RankingSnapshotCodec {
 
     /** Reads into {@code ranking}, which has its sites already. */
     static void readRanking(BitReader reader, RankingState ranking) {
-        readPublication(reader, ranking.publication);
-        readPublication(reader, ranking.reachablePublication);
-        readPublication(reader, ranking.prefixPublication);
-        ranking.currentView.readSnapshot(reader);
+        ranking.readAnswers(reader);
         ranking.dormantKeys = DormantKeys.readSnapshot(reader);
         Iterator<Certificate> certificates =
                 readCertificates(reader, ranking.sites.size()).iterator();
@@ -94,121 +79,6 @@ final class RankingSnapshotCodec {
             BitWriter writer = chunks.getWriter();
             CertificateCodec.writeCertificate(writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
         }
-    }
-
-    /** The answer always shows the proof's ranking, so the ranking is stored once. */
-    private static void writePublication(BitWriter writer, Publication publication) {
-        Proof proof = publication.getProof();
-        Answer answer = publication.getAnswer();
-        writer.writeBoolean(proof != null && answer != null);
-        if (proof == null || answer == null) {
-            return;
-        }
-        writer.writeUnsigned(proof.k());
-        writer.writeLong(proof.provedAtEpochMs());
-        writer.writeList(proof.ranking(), ranked -> {
-            writer.writeKey(ranked.key());
-            writer.writeLong(ranked.countMin());
-            writer.writeLong(ranked.countMax());
-        });
-        writer.writeBytes(proof.total() == null ? new byte[0] : proof.total().toByteArray());
-        writer.writeList(new TreeMap<>(proof.positions()).entrySet(), entry -> {
-            writer.writeString(entry.getKey());
-            writer.writeUnsigned(entry.getValue().generation());
-            writer.writeUnsigned(entry.getValue().watermark());
-            writer.writeLong(entry.getValue().sealedAtMs());
-            writer.writeUnsigned(entry.getValue().first());
-            writer.writeLong(entry.getValue().windowStartMs());
-            writer.writeString(Objects.requireNonNullElse(entry.getValue().mergedInto(), ""));
-        });
-        writer.writeLong(answer.version());
-        writer.writeEnum(answer.status());
-        writer.writeList(answer.blockedBy(), writer::writeString);
-        writer.writeBoolean(answer.blockedReason() != null);
-        if (answer.blockedReason() != null) {
-            writer.writeEnum(answer.blockedReason());
-        }
-        writer.writeList(answer.sites(), site -> {
-            writer.writeString(site.id());
-            writer.writeUnsigned(site.generation());
-            writer.writeUnsigned(site.watermark());
-            writer.writeBoolean(site.stale());
-            writer.writeBoolean(site.reachable());
-            writer.writeEnum(site.state());
-            writer.writeLong(site.lagMs());
-            writer.writeBoolean(site.forked());
-            writer.writeSigned(site.clockOffsetMs(), 0);
-            writer.writeUnsigned(site.first());
-            writer.writeLong(site.windowStartMs());
-            writer.writeString(Objects.requireNonNullElse(site.mergedInto(), ""));
-            writer.writeUnsigned(site.laggingSenders());
-            writer.writeUnsigned(site.gapFirst());
-            writer.writeSigned(site.lostBeforeMs(), 0);
-        });
-        writer.writeList(answer.excludedSites(), writer::writeString);
-        writer.writeLong(publication.getNextExpiryMs());
-    }
-
-    private static void readPublication(BitReader reader, Publication publication) {
-        if (!reader.readBoolean()) {
-            return;
-        }
-        Proof proof = new Proof(
-                reader.readInt("k"),
-                reader.readLong(),
-                reader.readList(() -> new RankedKey(reader.readKey(), reader.readLong(), reader.readLong())),
-                new TreeMap<>(),
-                readTotal(reader));
-        for (int remaining = reader.readInt("site count"); remaining > 0; remaining--) {
-            proof.positions()
-                    .put(
-                            reader.readString(),
-                            new Position(
-                                    reader.readInt("generation"),
-                                    reader.readUnsigned(),
-                                    reader.readLong(),
-                                    reader.readUnsigned(),
-                                    reader.readLong(),
-                                    readSiteId(reader)));
-        }
-        Answer answer = new Answer(
-                reader.readLong(),
-                proof.k(),
-                reader.readEnum(Answer.Status.class),
-                proof.provedAtEpochMs(),
-                reader.readList(reader::readString),
-                reader.readBoolean() ? reader.readEnum(BlockedReason.class) : null,
-                proof.ranking(),
-                reader.readList(() -> new Answer.Site(
-                        reader.readString(),
-                        reader.readInt("generation"),
-                        reader.readUnsigned(),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readEnum(SiteState.class),
-                        reader.readLong(),
-                        reader.readBoolean(),
-                        reader.readSigned(0),
-                        reader.readUnsigned(),
-                        reader.readLong(),
-                        readSiteId(reader),
-                        reader.readInt("laggingSenders"),
-                        reader.readUnsigned(),
-                        reader.readSigned(0))),
-                reader.readList(reader::readString),
-                proof.total(),
-                null);
-        publication.restore(proof, answer, reader.readLong());
-    }
-
-    private static @Nullable BigInteger readTotal(BitReader reader) {
-        byte[] bytes = reader.readBytes();
-        return bytes.length == 0 ? null : new BigInteger(bytes);
-    }
-
-    private static @Nullable String readSiteId(BitReader reader) {
-        String siteId = reader.readString();
-        return siteId.isEmpty() ? null : siteId;
     }
 
     /** Splits a bit stream into chunks, at byte boundaries. */

@@ -11,6 +11,8 @@ import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -29,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +81,7 @@ public final class RankingState {
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
     private @Nullable Verifier cachedVerifier;
 
-    private final SiteTable table = new SiteTable(this);
+    private final SiteTable table;
 
     /** The sums over the sites' certificates. */
     private long entryCount;
@@ -86,8 +89,8 @@ public final class RankingState {
     private long capacityUnits;
 
     private int watchedKeyCount;
-    private RankingScope allScope = RankingScope.EMPTY;
-    private RankingScope reachableScope = allScope;
+    private RankingScope allScope;
+    private RankingScope reachableScope;
 
     public Locators getLocators() {
         return locators;
@@ -107,6 +110,9 @@ public final class RankingState {
         id = entry.id();
         this.entry = entry;
         lateAdoptions = new LateAdoptions(entry.absentWatermarks());
+        table = new SiteTable(this);
+        allScope = RankingScope.createEmpty(table);
+        reachableScope = allScope;
     }
 
     public DormantKeys getDormantKeys() {
@@ -204,7 +210,7 @@ public final class RankingState {
         entryCount += next.entries().size() - site.certificate.entries().size();
         capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
         site.certificate = next;
-        markChanged(site);
+        table.markReported(site);
     }
 
     private RankedSite addSite(SiteRecord site) {
@@ -439,6 +445,21 @@ public final class RankingState {
         needsVerification = true;
     }
 
+    /** Returns what writes the present answers to a snapshot, later and on any thread. */
+    Consumer<BitWriter> captureAnswers() {
+        return PublicationCodec.captureSnapshot(publication)
+                .andThen(PublicationCodec.captureSnapshot(reachablePublication))
+                .andThen(PublicationCodec.captureSnapshot(prefixPublication))
+                .andThen(currentView.captureSnapshot());
+    }
+
+    void readAnswers(BitReader reader) {
+        PublicationCodec.readSnapshot(reader, publication);
+        PublicationCodec.readSnapshot(reader, reachablePublication);
+        PublicationCodec.readSnapshot(reader, prefixPublication);
+        currentView.readSnapshot(reader);
+    }
+
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
@@ -455,24 +476,19 @@ public final class RankingState {
         if (changed) {
             removeOffsetsOfMergedSites();
             verifyScopes(context.settings());
-            Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
+
             if (context.mayPublish() && context.isRosterComplete()) {
-                publication.acceptIfProved(allScope, positions, context);
-                prefixPublication.acceptIfProved(allScope, positions, context);
+                publication.acceptIfProved(allScope, context);
+                prefixPublication.acceptIfProved(allScope, context);
             }
             if (context.mayPublish()) {
-                boolean areAllReachable =
-                        reachableScope.sites().size() == allScope.sites().size();
-                reachablePublication.acceptIfProved(
-                        reachableScope,
-                        areAllReachable ? positions : Publication.capturePositions(reachableScope),
-                        context);
+                reachablePublication.acceptIfProved(reachableScope, context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
-            publication.refresh(sites.values(), allScope, context);
-            prefixPublication.refresh(sites.values(), allScope, context);
-            reachablePublication.refresh(sites.values(), reachableScope, context);
+            publication.refresh(getTable(), allScope, context);
+            prefixPublication.refresh(getTable(), allScope, context);
+            reachablePublication.refresh(getTable(), reachableScope, context);
         }
         currentView.update(context.minVersion());
     }
@@ -482,8 +498,8 @@ public final class RankingState {
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
         MergedSites merged = findMergedSites();
         BitSet countedRows = table.selectCountedRows(merged);
-        List<RankedSite> counted = table.listSites(countedRows);
-        List<RankedSite> reachable = table.listSites(table.selectReachableRows(countedRows));
+        BitSet reachableRows = table.selectReachableRows(countedRows);
+        List<RankedSite> reachable = table.listSites(reachableRows);
         watchedKeyCount = reachable.isEmpty()
                 ? 0
                 : (int) reachable.get(0).certificate.entries().stream()
@@ -491,11 +507,11 @@ public final class RankingState {
                         .count();
         Verifier verifier = getVerifier();
         verifier.replaceAll(getCertificates(reachable));
-        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, siteCapacity);
+        reachableScope = new RankingScope(table, reachableRows, merged, verifier, settings, siteCapacity);
         allScope = reachableScope;
-        if (reachable.size() < counted.size()) {
-            verifier.replaceAll(getCertificates(counted));
-            allScope = RankingScope.verify(counted, merged, verifier, settings, siteCapacity);
+        if (!reachableRows.equals(countedRows)) {
+            verifier.replaceAll(getCertificates(table.listSites(countedRows)));
+            allScope = new RankingScope(table, countedRows, merged, verifier, settings, siteCapacity);
         }
     }
 

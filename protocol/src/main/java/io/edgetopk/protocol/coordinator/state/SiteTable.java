@@ -2,12 +2,16 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.ranking.EventCounts;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of one ranking's sites that each log entry needs, in primitive columns with one row for each site, in order of id.
@@ -18,16 +22,35 @@ import java.util.List;
  */
 final class SiteTable {
     private final RankingState ranking;
+
+    /** Boxed once, since it is looked up for each report. */
+    private final Integer rankingId;
+
     private final BitSet changedRows = new BitSet();
+
+    /** The changed rows whose records may have changed too. */
+    private final BitSet changedRecordRows = new BitSet();
+
     private boolean areAllChanged = true;
 
     private RankedSite[] sites = {};
     private long[] logIds = {};
-    private long[] windowStartsMs = {};
+    private int[] allRows = {};
+    private SitePositions positions = SitePositions.of(List.of());
+    private SitePositions capturedPositions = positions;
+    private SiteFlags[] flags = {};
+
+    /** A copy of {@link #flags}, until one changes. */
+    private SiteFlags @Nullable [] capturedFlags;
+
+    private long[] totals = {};
     private int[] heldUnits = {};
 
     /** The units that each certificate can reach without a further plan. */
     private int[] reservedUnits = {};
+
+    /** The smallest capacity that leaves each site free to track another key. */
+    private int[] sufficientCapacities = {};
 
     private long[] countedEvents = {};
     private long[] skippedEvents = {};
@@ -38,6 +61,7 @@ final class SiteTable {
 
     private final BitSet unreachableRows = new BitSet();
     private final BitSet sharingRows = new BitSet();
+    private final BitSet backloggedRows = new BitSet();
 
     /** The reachable sites that have not reported the ranking. */
     private final BitSet unreportedRows = new BitSet();
@@ -50,11 +74,20 @@ final class SiteTable {
 
     SiteTable(RankingState ranking) {
         this.ranking = ranking;
+        rankingId = ranking.id;
+    }
+
+    /** Call after a change of the site's certificate, sequence or seal time alone. */
+    void markReported(RankedSite site) {
+        if (!areAllChanged) {
+            changedRows.set(site.row);
+        }
     }
 
     void markChanged(RankedSite site) {
         if (!areAllChanged) {
             changedRows.set(site.row);
+            changedRecordRows.set(site.row);
         }
     }
 
@@ -69,12 +102,14 @@ final class SiteTable {
             assignRows();
             changedRows.clear();
             changedRows.set(0, sites.length);
+            changedRecordRows.set(0, sites.length);
             areAllChanged = false;
         }
         for (int row = changedRows.nextSetBit(0); row >= 0; row = changedRows.nextSetBit(row + 1)) {
             readRow(row);
         }
         changedRows.clear();
+        changedRecordRows.clear();
         return this;
     }
 
@@ -92,6 +127,21 @@ final class SiteTable {
 
     List<RankedSite> listUndatedSites() {
         return listSites(undatedRows);
+    }
+
+    /** Returns the reachable sites at {@code rows} whose new keys arrive faster than their links carry them. */
+    List<RankedSite> listBackloggedSites(BitSet rows) {
+        BitSet selectedRows = selectReachableRows(rows);
+        selectedRows.and(backloggedRows);
+        return listSites(selectedRows);
+    }
+
+    /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
+    List<RankedSite> listFullSites(int siteCapacity) {
+        return IntStream.range(0, sites.length)
+                .filter(row -> sufficientCapacities[row] > siteCapacity)
+                .mapToObj(row -> sites[row])
+                .toList();
     }
 
     /** Returns the sites whose certificates include merged logs, and the sites of those logs. */
@@ -138,9 +188,70 @@ final class SiteTable {
         return Arrays.asList(selected);
     }
 
+    /** Returns the same array until a site joins or leaves the ranking. */
+    String[] getIds() {
+        return positions.ids();
+    }
+
+    /** The caller must not modify the result. */
+    int[] listRowsExcept(BitSet excludedRows) {
+        if (excludedRows.isEmpty()) {
+            return allRows;
+        }
+        int[] rows = new int[sites.length - excludedRows.cardinality()];
+        for (int index = 0, row = 0; row < sites.length; row++) {
+            if (!excludedRows.get(row)) {
+                rows[index++] = row;
+            }
+        }
+        return rows;
+    }
+
+    /** The caller must not modify the result. */
+    SiteFlags[] captureFlags() {
+        if (capturedFlags == null) {
+            capturedFlags = flags.clone();
+        }
+        return capturedFlags;
+    }
+
+    /** Returns the positions of the sites at {@code rows}, and of those merged into them. */
+    SitePositions capturePositions(BitSet rows, MergedSites merged) {
+        BitSet provedRows = (BitSet) rows.clone();
+        for (MergedSites.Merge merge : merged.merges().values()) {
+            RankedSite site = merge.merged();
+            provedRows.set(site.row, rows.get(merge.receiver().row));
+            positions.setRow(
+                    site.row,
+                    new SitePositions.Position(
+                            site.getId(),
+                            site.site.generation,
+                            merge.log().watermark(),
+                            RankedSite.UNKNOWN_TIME,
+                            merge.log().first(),
+                            positions.windowStartsMs()[merge.receiver().row],
+                            merge.receiver().getId()));
+        }
+        capturedPositions = positions.copySharingColumns(capturedPositions);
+        merged.merges().values().forEach(merge -> readPosition(merge.merged()));
+        return capturedPositions.withProvedRows(provedRows);
+    }
+
+    /** A total has up to 60 bits, so the two halves of each are summed separately. */
+    BigInteger sumTotals(BitSet rows) {
+        long highSum = 0;
+        long lowSum = 0;
+        for (int row = 0; row < sites.length; row++) {
+            long total = rows.get(row) ? totals[row] : 0;
+            highSum += total >>> Integer.SIZE;
+            lowSum += Integer.toUnsignedLong((int) total);
+        }
+        return BigInteger.valueOf(highSum).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(lowSum));
+    }
+
     long findLatestWindowStartMs() {
         long latestMs = Coverage.NO_WINDOW;
-        for (long startMs : windowStartsMs) {
+        for (long startMs : positions.windowStartsMs()) {
             latestMs = Math.max(latestMs, startMs);
         }
         return latestMs;
@@ -198,9 +309,13 @@ final class SiteTable {
         return List.of(
                 sites,
                 logIds,
-                windowStartsMs,
+                IntStream.of(allRows).mapToObj(positions::getRow).toList(),
+                captureFlags(),
+                totals,
                 heldUnits,
                 reservedUnits,
+                sufficientCapacities,
+                backloggedRows,
                 getEventCountSum(),
                 unreachableRows,
                 sharingRows,
@@ -214,9 +329,15 @@ final class SiteTable {
         for (int row = 0; row < sites.length; row++) {
             sites[row].row = row;
         }
-        if (logIds.length != sites.length) {
+        String[] ids = ranking.sites.keySet().toArray(String[]::new);
+        if (!Arrays.equals(ids, positions.ids())) {
+            allRows = IntStream.range(0, sites.length).toArray();
+            positions = SitePositions.createEmpty(ids);
+            flags = new SiteFlags[sites.length];
+            capturedFlags = null;
             logIds = new long[sites.length];
-            windowStartsMs = new long[sites.length];
+            totals = new long[sites.length];
+            sufficientCapacities = new int[sites.length];
             heldUnits = new int[sites.length];
             reservedUnits = new int[sites.length];
             countedEvents = new long[sites.length];
@@ -225,7 +346,7 @@ final class SiteTable {
             countedEventSum = 0;
             skippedEventSum = 0;
             tooOldEventSum = 0;
-            List.of(unreachableRows, sharingRows, unreportedRows, receiverRows, undatedRows)
+            List.of(unreachableRows, sharingRows, backloggedRows, unreportedRows, receiverRows, undatedRows)
                     .forEach(BitSet::clear);
         }
     }
@@ -235,18 +356,51 @@ final class SiteTable {
         Certificate certificate = site.certificate;
         Coverage coverage = certificate.coverage();
         boolean isReachable = site.isReachable();
-        logIds[row] = site.site.logId;
-        windowStartsMs[row] = coverage.windowStartMs();
+        if (changedRecordRows.get(row) || isReachable == unreachableRows.get(row)) {
+            readRecord(site);
+        }
+        readPosition(site);
+        totals[row] = coverage.total();
         heldUnits[row] = certificate.getCapacityUnits();
         reservedUnits[row] =
                 Math.max(heldUnits[row], isReachable ? certificate.limits().capacity() : 0);
+        sufficientCapacities[row] =
+                heldUnits[row] + Limits.MAX_KEY_UNITS + certificate.limits().getMaxReservedUnits();
+        backloggedRows.set(row, certificate.backlog().growing());
         unreachableRows.set(row, !isReachable);
         sharingRows.set(row, site.takesShare());
         unreportedRows.set(row, isReachable && site.sequence == 0);
         receiverRows.set(row, !coverage.mergedLogs().isEmpty());
-        undatedRows.set(row, site.isRetired() == (site.retiredAtMs == RankedSite.NOT_RETIRED));
-        EventCounts reported = site.site.status.eventCounts().get(ranking.id);
-        setEventCounts(row, reported == null ? deriveEventCounts(coverage) : reported);
+        EventCounts reported = site.site.status.eventCounts().get(rankingId);
+        if (reported == null) {
+            setEventCounts(row, deriveEventCounts(coverage));
+        } else {
+            setEventCounts(row, reported);
+        }
+    }
+
+    private void readRecord(RankedSite site) {
+        logIds[site.row] = site.site.logId;
+        undatedRows.set(site.row, site.isRetired() == (site.retiredAtMs == RankedSite.NOT_RETIRED));
+        SiteFlags next = SiteFlags.capture(site, ranking);
+        if (!next.equals(flags[site.row])) {
+            flags[site.row] = next;
+            capturedFlags = null;
+        }
+    }
+
+    private void readPosition(RankedSite site) {
+        Coverage coverage = site.certificate.coverage();
+        positions.setRow(
+                site.row,
+                new SitePositions.Position(
+                        site.getId(),
+                        site.site.generation,
+                        coverage.watermark(),
+                        site.sealedAtMs,
+                        coverage.first(),
+                        coverage.windowStartMs(),
+                        null));
     }
 
     private void setEventCounts(int row, EventCounts counts) {
