@@ -75,8 +75,11 @@ final class ClusterRebuild {
     }
 
     private void recordFeatures() {
-        for (Answer.Site site :
-                context.checker.getDefault().getLatest().<List<Answer.Site>>map(Answer::sites).orElse(List.of())) {
+        for (Answer.Site site : context.checker
+                .getDefault()
+                .getLatest()
+                .<List<Answer.Site>>map(Answer::sites)
+                .orElse(List.of())) {
             if (site.mergedInto() != null) {
                 context.features.add(Feature.REBUILD_AFTER_MERGE);
             } else if (site.generation() > 1) {

@@ -239,8 +239,11 @@ public final class Simulation {
     }
 
     private void resetLostSites() {
-        for (Answer.Site site :
-                context.checker.getDefault().getLatest().<List<Answer.Site>>map(Answer::sites).orElse(List.of())) {
+        for (Answer.Site site : context.checker
+                .getDefault()
+                .getLatest()
+                .<List<Answer.Site>>map(Answer::sites)
+                .orElse(List.of())) {
             // A retired site keeps its state when it returns with another log, and only says so itself.
             boolean refusing = context.getRunningSites().stream()
                     .anyMatch(candidate -> candidate.getNode().getId().equals(site.id())

@@ -6,7 +6,6 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Answer.Scope;
 import io.edgetopk.protocol.coordinator.Answer.Status;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class CurrentViewTest {
@@ -63,7 +62,7 @@ final class CurrentViewTest {
 
     private static void setAnswer(Publication publication, Status status, long asOfEpochMs, Answer.Site site) {
         publication.restore(
-                new Publication.Proof(1, asOfEpochMs, List.of(), Map.of(), null),
+                new Publication.Proof(1, asOfEpochMs, List.of(), SitePositions.of(List.of()), null),
                 new Answer(
                         asOfEpochMs,
                         1,
