@@ -9,7 +9,6 @@ import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
-import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
@@ -33,13 +32,13 @@ public final class RankingScope {
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
 
-    /** Verifies the sites at {@code rows} of {@code table}, whose certificates {@code verifier} has. */
+    /** {@code result} is that of {@code verifier} over the sites at {@code rows} of {@code table}. */
     RankingScope(
             SiteTable table,
             BitSet rows,
             MergedSites mergedSites,
             Verifier verifier,
-            CoordinatorSettings settings,
+            VerificationResult result,
             int siteCapacity) {
         this.rows = rows;
         this.mergedSites = mergedSites;
@@ -47,15 +46,14 @@ public final class RankingScope {
         this.siteCapacity = siteCapacity;
         sites = table.listSites(rows);
         positions = table.capturePositions(rows, mergedSites);
-        result = verifier.verify(settings.k(), settings.exactCounts());
+        this.result = result;
         total = result.limitReached() || !mergedSites.conflictingSiteIds().isEmpty() ? null : table.sumTotals(rows);
     }
 
     /** Returns the scope of a ranking that has not been verified. */
     static RankingScope createEmpty(SiteTable table) {
         var verifier = new Verifier(new DormantKeys(), Locators.createForCluster(0));
-        return new RankingScope(
-                table, new BitSet(), MergedSites.NONE, verifier, new CoordinatorSettings(1, false, 1), 1);
+        return new RankingScope(table, new BitSet(), MergedSites.NONE, verifier, verifier.verify(1, false), 1);
     }
 
     /** Returns the sites in order of id, without those that are merged into another. */
@@ -82,6 +80,20 @@ public final class RankingScope {
 
     boolean isProved() {
         return result.isProved() && mergedSites.conflictingSiteIds().isEmpty();
+    }
+
+    /** Returns true if this scope is that of {@code selector} over the sites at {@code selectedRows} of {@code table}. */
+    boolean hasSites(Verifier selector, SiteTable table, BitSet selectedRows) {
+        return verifier.equals(selector) && positions.ids() == table.getIds() && rows.equals(selectedRows);
+    }
+
+    /** Returns the length of the first site's watch list. */
+    int countWatchedKeys() {
+        return sites.isEmpty()
+                ? 0
+                : (int) sites.get(0).certificate.entries().stream()
+                        .filter(Entry::isWatched)
+                        .count();
     }
 
     List<VerificationResult.Bounds> getProvedPrefix() {
@@ -173,11 +185,12 @@ public final class RankingScope {
     /** {@code unprovedCount} includes the keys that no site tracks, which have no id. */
     private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, int unprovedCount) {
         Certificate certificate = indexed.certificate();
+        Entry entry = certificate.createEntryView();
         int trackedCount = 0;
         for (int index = 0; index < indexed.keyIds().length; index++) {
             if (unprovedIds.get(indexed.keyIds()[index])) {
                 trackedCount++;
-                Entry entry = certificate.entries().get(index);
+                entry.moveTo(index);
                 if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
                     return true;
                 }

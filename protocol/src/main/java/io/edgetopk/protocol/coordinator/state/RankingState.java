@@ -5,11 +5,11 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.Coverage;
-import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
-import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -136,10 +136,12 @@ public final class RankingState {
         return isGlobal() || entry.includesSite(site.getLabels(), site.retainedCountsIds) || site.hasUnknownLabels();
     }
 
-    /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
+    /** Returns the verifier, which has every site's current certificate, and has selected those of {@link #getAllScope()}. */
     public Verifier getVerifier() {
         if (cachedVerifier == null) {
-            cachedVerifier = new Verifier(dormantKeys, locators);
+            Verifier verifier = new Verifier(dormantKeys, locators);
+            sites.forEach((siteId, site) -> verifier.putCertificate(siteId, site.certificate));
+            cachedVerifier = verifier;
         }
         return cachedVerifier;
     }
@@ -206,9 +208,13 @@ public final class RankingState {
                 .sum();
     }
 
+    /** The site holds one reference to the entries of its certificate. */
     private void setCertificate(RankedSite site, Certificate next) {
         entryCount += next.entries().size() - site.certificate.entries().size();
         capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
+        next.retainEntries();
+        getVerifier().putCertificate(site.getId(), next);
+        site.certificate.releaseEntries();
         site.certificate = next;
         table.markReported(site);
     }
@@ -325,13 +331,13 @@ public final class RankingState {
     }
 
     /**
-     * Stores a site's next certificate, which {@code step} has derived from {@link StreamEnd#getBase}.
+     * Stores a site's next certificate, which {@code update} has derived from {@link StreamEnd#getBase}.
      *
      * @throws MalformedDataException if it contradicts the stored certificate, which then stays
      */
-    void applyReport(String siteId, NextCertificate report, DiffCodec.Step step, long monotonicMs) {
+    void applyReport(String siteId, NextCertificate report, CertificateUpdate update, long monotonicMs) {
         RankedSite site = getSite(siteId);
-        Certificate next = step.certificate();
+        Certificate next = update.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(
                 "windowStartMs",
@@ -339,10 +345,7 @@ public final class RankingState {
                 site.certificate.coverage().windowStartMs(),
                 Long.MAX_VALUE);
         dormantKeys.applyReport(
-                site.getId(),
-                report.sequence() == 1,
-                step.diff().getReactivatedKeys(step.draft()),
-                step.diff().getDeactivatedKeys(step.draft()));
+                site.getId(), report.sequence() == 1, update.reactivatedKeys(), update.deactivatedKeys());
         setCertificate(site, next);
         site.streamId = report.streamId();
         site.sequence = report.sequence();
@@ -499,19 +502,20 @@ public final class RankingState {
         MergedSites merged = findMergedSites();
         BitSet countedRows = table.selectCountedRows(merged);
         BitSet reachableRows = table.selectReachableRows(countedRows);
-        List<RankedSite> reachable = table.listSites(reachableRows);
-        watchedKeyCount = reachable.isEmpty()
-                ? 0
-                : (int) reachable.get(0).certificate.entries().stream()
-                        .filter(Entry::isWatched)
-                        .count();
         Verifier verifier = getVerifier();
-        verifier.replaceAll(getCertificates(reachable));
-        reachableScope = new RankingScope(table, reachableRows, merged, verifier, settings, siteCapacity);
+        if (!reachableScope.hasSites(verifier, table, reachableRows)
+                || !allScope.hasSites(verifier, table, countedRows)) {
+            BitSet unreachableRows = (BitSet) countedRows.clone();
+            unreachableRows.andNot(reachableRows);
+            verifier.selectSites(table.listIds(reachableRows), table.listIds(unreachableRows));
+        }
+        VerificationResult result = verifier.verifyReachable(settings.k(), settings.exactCounts());
+        reachableScope = new RankingScope(table, reachableRows, merged, verifier, result, siteCapacity);
+        watchedKeyCount = reachableScope.countWatchedKeys();
         allScope = reachableScope;
         if (!reachableRows.equals(countedRows)) {
-            verifier.replaceAll(getCertificates(table.listSites(countedRows)));
-            allScope = new RankingScope(table, countedRows, merged, verifier, settings, siteCapacity);
+            result = verifier.verify(settings.k(), settings.exactCounts());
+            allScope = new RankingScope(table, countedRows, merged, verifier, result, siteCapacity);
         }
     }
 

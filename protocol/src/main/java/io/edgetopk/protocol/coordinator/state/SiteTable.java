@@ -188,6 +188,10 @@ final class SiteTable {
         return Arrays.asList(selected);
     }
 
+    List<String> listIds(BitSet rows) {
+        return rows.stream().mapToObj(row -> positions.ids()[row]).toList();
+    }
+
     /** Returns the same array until a site joins or leaves the ranking. */
     String[] getIds() {
         return positions.ids();
