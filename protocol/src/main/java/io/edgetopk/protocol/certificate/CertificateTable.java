@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import io.edgetopk.protocol.Key;
+
 import io.edgetopk.protocol.Locators;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,12 +37,27 @@ final class CertificateTable {
         private boolean isChanged;
         private long selectionNumber;
 
+        /** Copied from the certificate, so that a verification reads one object for each site. */
+        long border;
+
+        long dormantExcess;
+        boolean isStopped;
+
+        /** The certificate's tie key, if it has raised its border. */
+        @Nullable
+        Key tieKey;
+
         private Site(String id) {
             this.id = id;
         }
 
-        Certificate getCertificate() {
-            return current.certificate();
+        private void setCertificate(Certificate certificate, KeyTable keys) {
+            Backlog backlog = certificate.backlog();
+            current = current.replaceWith(certificate, keys);
+            border = certificate.getBorder();
+            dormantExcess = backlog.dormantExcess();
+            isStopped = certificate.coverage().stopped();
+            tieKey = backlog.raisedBorder() > certificate.getPlannedBorder() ? backlog.tieKey() : null;
         }
     }
 
@@ -82,7 +99,7 @@ final class CertificateTable {
     void putCertificate(String siteId, Certificate certificate) {
         Site site = sites.computeIfAbsent(siteId, Site::new);
         if (site.current.certificate() != certificate) {
-            site.current = site.current.replaceWith(certificate, keys);
+            site.setCertificate(certificate, keys);
             markChanged(site);
         }
     }
@@ -159,7 +176,7 @@ final class CertificateTable {
         if (site.summedIn != null) {
             site.summed.certificate().retainEntries();
             site.summedIn.addEntries(site.summed, site.summedJoins, 1);
-        } else if (site.getCertificate().equals(Certificate.EMPTY)) {
+        } else if (site.current.certificate().equals(Certificate.EMPTY)) {
             sites.remove(site.id);
         }
     }

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import java.util.Iterator;
+
 import io.edgetopk.protocol.Key;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -66,6 +68,25 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     @Override
     public Entry get(int index) {
         return createView().moveTo(Objects.checkIndex(index, keys.length));
+    }
+
+    /** Unlike the inherited iterator, this one can be inlined, so that its results need not be allocated. */
+    @Override
+    public Iterator<Entry> iterator() {
+        long[] buffer = getWords();
+        return new Iterator<>() {
+            private int index;
+
+            @Override
+            public boolean hasNext() {
+                return index < keys.length;
+            }
+
+            @Override
+            public Entry next() {
+                return new Entry(keys, buffer, Objects.checkIndex(index++, keys.length));
+            }
+        };
     }
 
     /** Returns a view to {@link Entry#moveTo move} over the entries. The list may be empty. */

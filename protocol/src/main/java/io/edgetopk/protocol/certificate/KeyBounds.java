@@ -62,7 +62,7 @@ final class KeyBounds {
         offsetSums = new long[sums.keys.getIdLimit()];
         adjustmentSums = new long[offsetSums.length];
         if (dormantKeys.getKeyCount() > 0) {
-            sites.forEach(site -> addHolder(site.id, site.getCertificate()));
+            sites.forEach(this::addHolder);
             excludedSites.set(0, siteAdjustments.length);
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
@@ -131,12 +131,12 @@ final class KeyBounds {
         return largest.firstLong();
     }
 
-    private void addHolder(String siteId, Certificate certificate) {
-        int siteIndex = dormantKeys.findSiteIndex(siteId);
+    private void addHolder(CertificateTable.Site site) {
+        int siteIndex = dormantKeys.findSiteIndex(site.id);
         if (siteIndex >= 0) {
             countedSites.set(siteIndex);
-            siteAdjustments[siteIndex] = certificate.backlog().dormantExcess() - certificate.getBorder();
-            dormantExcessSum += certificate.backlog().dormantExcess();
+            siteAdjustments[siteIndex] = site.dormantExcess - site.border;
+            dormantExcessSum += site.dormantExcess;
         }
     }
 

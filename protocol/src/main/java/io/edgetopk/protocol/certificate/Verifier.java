@@ -109,12 +109,10 @@ public final class Verifier {
         boolean areBordersTooHigh = false;
         long untrackedSum = 0;
         for (CertificateTable.Site site : sites) {
-            Certificate certificate = site.getCertificate();
-            limitReached |= certificate.coverage().stopped();
-            untrackedSum +=
-                    Math.max(certificate.getBorder(), certificate.backlog().dormantExcess());
+            limitReached |= site.isStopped;
+            untrackedSum += Math.max(site.border, site.dormantExcess);
             areBordersTooHigh |= untrackedSum > MAX_KEY_SUM;
-            addBorder(certificate);
+            addBorder(site.border, site.tieKey);
         }
         if (limitReached || areBordersTooHigh) {
             return new VerificationResult(
@@ -135,12 +133,10 @@ public final class Verifier {
                 k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.countKeys(), false);
     }
 
-    private void addBorder(Certificate certificate) {
-        Backlog backlog = certificate.backlog();
+    private void addBorder(long border, @Nullable Key tieKey) {
         // A key that reaches the sum of the borders reaches each of them, so it follows every tie key.
-        Key tieKey = backlog.raisedBorder() > certificate.getPlannedBorder() ? backlog.tieKey() : null;
         boolean isLaterTieKey = tieKey != null && (untracked.key() == null || tieKey.compareTo(untracked.key()) > 0);
-        untracked = new Position(untracked.count() + certificate.getBorder(), isLaterTieKey ? tieKey : untracked.key());
+        untracked = new Position(untracked.count() + border, isLaterTieKey ? tieKey : untracked.key());
     }
 
     /** Checks that {@code ranked}, the first k of {@code keys} by estimate, are in order and precede all others. */

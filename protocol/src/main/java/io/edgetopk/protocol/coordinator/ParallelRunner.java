@@ -5,8 +5,23 @@ import java.util.List;
 /** Runs tasks that share no mutable state, so the result does not depend on the order. A task may call it again. */
 public interface ParallelRunner {
     /** Runs the tasks in order on the calling thread. */
-    ParallelRunner SERIAL = tasks -> tasks.forEach(Runnable::run);
+    ParallelRunner SERIAL = new ParallelRunner() {
+        @Override
+        public void runAll(List<Runnable> tasks) {
+            tasks.forEach(Runnable::run);
+        }
+
+        @Override
+        public int getThreadCount() {
+            return 1;
+        }
+    };
 
     /** Returns when all tasks have ended and their writes are visible, or throws the failure of one. */
     void runAll(List<Runnable> tasks);
+
+    /** Returns how many tasks can run at once. No result may depend on it. */
+    default int getThreadCount() {
+        return Runtime.getRuntime().availableProcessors();
+    }
 }

@@ -335,8 +335,7 @@ public final class RankingState {
      *
      * @throws MalformedDataException if it contradicts the stored certificate, which then stays
      */
-    void applyReport(String siteId, NextCertificate report, CertificateUpdate update, long monotonicMs) {
-        RankedSite site = getSite(siteId);
+    void applyReport(RankedSite site, NextCertificate report, CertificateUpdate update, long monotonicMs) {
         Certificate next = update.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(

@@ -1,5 +1,10 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashMap;
+import java.util.Objects;
+
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.certificate.Certificate;
@@ -28,16 +33,26 @@ final class ReportApplier {
     /** More tasks than cores only add overhead. */
     private static final int MAX_TASK_COUNT = 16;
 
-    /** Reports are decoded and stored in chunks of about this many entries, so that a chunk reuses the buffers that the last has replaced. */
-    private static final int CHUNK_ENTRY_COUNT = 1 << 18;
-
-    private record StreamKey(String siteId, int rankingId) {}
+    /**
+     * Reports are decoded and stored in chunks, so that each reuses the buffers that the last has replaced. A chunk has one
+     * report, and about this many entries for each further thread.
+     */
+    private static final int CHUNK_ENTRIES_PER_THREAD = 1 << 15;
 
     /** One report, with what it extends and what it gives. */
     private static final class PendingReport {
         final Certify certify;
         final SiteRecord site;
+
+        /** For each certificate, its ranking, or null if that has been deleted. */
+        final List<@Nullable RankingState> rankings = new ArrayList<>();
+
+        /** For each certificate, the site in its ranking. An earlier report can replace it, so see {@link #findSites}. */
+        final List<@Nullable RankedSite> rankedSites = new ArrayList<>();
+
+        /** Retained until the report is decoded, because an earlier report of another site can discard them. */
         final List<DiffDecoder.Base> bases = new ArrayList<>();
+
         int baseEntryCount;
         List<CertificateUpdate> updates = List.of();
 
@@ -49,12 +64,20 @@ final class ReportApplier {
             this.site = site;
         }
 
+        void findSites() {
+            rankedSites.clear();
+            for (RankingState ranking : rankings) {
+                rankedSites.add(ranking == null ? null : ranking.getSite(site.id));
+            }
+        }
+
         void decode(DiffDecoder decoder) {
             try {
                 updates = decoder.decode(bases, certify.diffs());
             } catch (MalformedDataException exception) {
                 error = String.valueOf(exception.getMessage());
             }
+            bases.forEach(base -> base.certificate().releaseEntries());
         }
     }
 
@@ -63,7 +86,9 @@ final class ReportApplier {
     private final Map<String, String> rejectedSites;
     private final Set<String> outdatedSites;
     private final List<PendingReport> reports = new ArrayList<>();
-    private final Set<StreamKey> pendingStreams = new HashSet<>();
+
+    /** By site id, the ids of the rankings that {@link #reports} extend. */
+    private final Map<String, IntSet> pendingRankingIds = new HashMap<>();
 
     /** What the limit on entries leaves, while reports are being stored. */
     private long freeUnits;
@@ -82,26 +107,38 @@ final class ReportApplier {
 
     /** Drops the report if all its rankings are gone, or the site has been merged or reset or has lost the labels of one, while it was queued. */
     void addReport(Certify certify, SiteRecord site) {
-        List<RankingState> rankings = findRankings(certify);
-        boolean isDeleted = rankings.isEmpty()
-                && certify.certificates().stream().noneMatch(next -> state.rankings.deleted.contains(next.rankingId()));
-        if (isDeleted
-                || !site.lifecycle.acceptsReports()
-                || !rankings.stream().allMatch(ranking -> ranking.selectsSite(site))) {
-            return;
+        PendingReport report = new PendingReport(certify, site);
+        boolean isDeleted = true;
+        boolean followsPendingReport = false;
+        IntSet pendingIds = pendingRankingIds.getOrDefault(site.id, IntSet.of());
+        for (NextCertificate next : certify.certificates()) {
+            RankingState ranking = state.rankings.find(next.rankingId());
+            if (ranking != null && !ranking.selectsSite(site)) {
+                return;
+            }
+            report.rankings.add(ranking);
+            isDeleted &= ranking == null && !state.rankings.deleted.contains(next.rankingId());
+            followsPendingReport |= pendingIds.contains(next.rankingId());
         }
-        List<StreamKey> streams = certify.certificates().stream()
-                .map(next -> new StreamKey(site.id, next.rankingId()))
-                .toList();
-        if (streams.stream().anyMatch(pendingStreams::contains)) {
+        if (isDeleted || !site.lifecycle.acceptsReports()) {
+            return;
+        } else if (followsPendingReport) {
             applyReports();
         }
-        rankings.forEach(ranking -> ranking.needsVerification = true);
-        PendingReport report = new PendingReport(certify, site);
+        for (RankingState ranking : report.rankings) {
+            if (ranking != null) {
+                ranking.needsVerification = true;
+            }
+        }
+        report.findSites();
         try {
             checkRange("generation", certify.generation(), site.generation, site.generation);
-            certify.certificates().forEach(next -> addBase(report, next));
-            pendingStreams.addAll(streams);
+            for (int index = 0; index < report.rankings.size(); index++) {
+                addBase(report, index);
+            }
+            report.bases.forEach(base -> base.certificate().retainEntries());
+            IntSet ids = pendingRankingIds.computeIfAbsent(site.id, unused -> new IntOpenHashSet());
+            certify.certificates().forEach(next -> ids.add(next.rankingId()));
             reports.add(report);
         } catch (MalformedDataException exception) {
             if (!recordIfOutdated(report)) {
@@ -111,13 +148,15 @@ final class ReportApplier {
     }
 
     void applyReports() {
+        int taskCount = Math.min(MAX_TASK_COUNT, runner.getThreadCount());
+        long chunkEntryCount = (long) CHUNK_ENTRIES_PER_THREAD * (taskCount - 1);
         List<DiffDecoder> decoders = Stream.generate(() -> new DiffDecoder(state.rowPool))
-                .limit(Math.min(MAX_TASK_COUNT, reports.size()))
+                .limit(Math.min(taskCount, reports.size()))
                 .toList();
         freeUnits = reports.isEmpty() ? 0 : state.rankings.getFreeUnits();
         for (int start = 0; start < reports.size(); ) {
-            int end = start;
-            for (long entryCount = 0; end < reports.size() && entryCount < CHUNK_ENTRY_COUNT; end++) {
+            int end = start + 1;
+            for (long entryCount = 0; end < reports.size() && entryCount < chunkEntryCount; end++) {
                 entryCount += reports.get(end).baseEntryCount;
             }
             List<PendingReport> chunk = reports.subList(start, end);
@@ -129,7 +168,7 @@ final class ReportApplier {
             start = end;
         }
         reports.clear();
-        pendingStreams.clear();
+        pendingRankingIds.clear();
     }
 
     /** Each task takes the next report when it is free, because reports differ in size. */
@@ -148,12 +187,13 @@ final class ReportApplier {
     }
 
     private void storeOrReject(PendingReport report) {
+        report.findSites();
         if (recordIfOutdated(report)) {
             return;
         } else if (listsLogOfOtherReceiver(report)) {
             // The next session brings the site the catalog, by which it drops those counts.
             outdatedSites.add(report.site.id);
-            endStreams(report.certify);
+            endStreams(report);
             return;
         }
         long addedUnits = 0;
@@ -167,24 +207,26 @@ final class ReportApplier {
         String error = report.error == null ? storeCertificates(report) : report.error;
         if (error != null) {
             rejectedSites.putIfAbsent(report.site.id, error);
-            endStreams(report.certify);
+            endStreams(report);
         }
         freeUnits = error == null ? freeUnits - addedUnits : state.rankings.getFreeUnits();
     }
 
     private boolean listsLogOfOtherReceiver(PendingReport report) {
-        return report.updates.stream()
-                .anyMatch(update -> !state.merges.mayCount(
-                        report.site, update.certificate().coverage().mergedLogs()));
+        for (CertificateUpdate update : report.updates) {
+            if (!state.merges.mayCount(report.site, update.certificate().coverage().mergedLogs())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns by how many units certificate {@code index} of {@code report} exceeds the one that it replaces. */
     private int computeAddedUnits(PendingReport report, int index) {
-        RankingState ranking = findRanking(report, index);
-        return ranking == null
+        RankedSite site = report.rankedSites.get(index);
+        return site == null
                 ? 0
-                : report.updates.get(index).certificate().getCapacityUnits()
-                        - ranking.getSite(report.site.id).certificate.getCapacityUnits();
+                : report.updates.get(index).certificate().getCapacityUnits() - site.certificate.getCapacityUnits();
     }
 
     /**
@@ -196,17 +238,13 @@ final class ReportApplier {
         outdatedSites.add(report.site.id);
         if (state.rankings.getAll().stream().anyMatch(ranking -> ranking.exceedsShare(report.site.id))) {
             for (int index = 0; index < report.updates.size(); index++) {
-                RankingState ranking = findRanking(report, index);
+                RankingState ranking = report.rankings.get(index);
                 if (ranking != null && computeAddedUnits(report, index) > 0) {
                     ranking.entryShare -= ranking.entryShare / 2;
                     ranking.needsVerification = true; // A restored snapshot would have scopes of the new share.
                 }
             }
         }
-    }
-
-    private @Nullable RankingState findRanking(PendingReport report, int index) {
-        return state.rankings.find(report.certify.certificates().get(index).rankingId());
     }
 
     /**
@@ -217,7 +255,7 @@ final class ReportApplier {
         boolean isOutdated = report.certify.generation() < report.site.generation;
         for (int index = 0; index < report.certify.certificates().size(); index++) {
             NextCertificate next = report.certify.certificates().get(index);
-            StreamEnd end = findStreamEnd(report.site.id, next.rankingId());
+            StreamEnd end = findStreamEnd(report, index);
             isOutdated |= end == null;
             if (end != null && end.sequence() == 0) {
                 isOutdated |= next.sequence() > 1
@@ -237,19 +275,21 @@ final class ReportApplier {
     }
 
     /** Returns null once a deleted ranking is forgotten. */
-    private @Nullable StreamEnd findStreamEnd(String siteId, int rankingId) {
-        RankingState ranking = state.rankings.find(rankingId);
-        if (ranking != null) {
-            return ranking.getSite(siteId).getStreamEnd();
+    private @Nullable StreamEnd findStreamEnd(PendingReport report, int index) {
+        RankedSite site = report.rankedSites.get(index);
+        if (site != null) {
+            return site.getStreamEnd();
         }
+        int rankingId = report.certify.certificates().get(index).rankingId();
         return state.rankings.deleted.contains(rankingId)
-                ? state.rankings.deleted.getStreamEnds(rankingId).getOrDefault(siteId, StreamEnd.NONE)
+                ? state.rankings.deleted.getStreamEnds(rankingId).getOrDefault(report.site.id, StreamEnd.NONE)
                 : null;
     }
 
-    private void addBase(PendingReport report, NextCertificate next) {
-        RankingState ranking = state.rankings.find(next.rankingId());
-        StreamEnd end = findStreamEnd(report.site.id, next.rankingId());
+    private void addBase(PendingReport report, int index) {
+        NextCertificate next = report.certify.certificates().get(index);
+        RankingState ranking = report.rankings.get(index);
+        StreamEnd end = findStreamEnd(report, index);
         if (end == null) {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
         }
@@ -271,21 +311,23 @@ final class ReportApplier {
             for (int index = 0; index < report.updates.size(); index++) {
                 NextCertificate next = report.certify.certificates().get(index);
                 CertificateUpdate update = report.updates.get(index);
-                RankingState ranking = state.rankings.find(next.rankingId());
+                RankingState ranking = report.rankings.get(index);
                 if (ranking == null) {
                     state.rankings.deleted.putStreamEnd(
                             next.rankingId(),
                             report.site.id,
                             new StreamEnd(next.streamId(), next.sequence(), update.certificate()));
                 } else {
-                    List<Coverage.MergedLog> previousLogs = ranking.getMergedLogs(report.site);
-                    ranking.applyReport(report.site.id, next, update, state.monotonicMs);
+                    RankedSite site = Objects.requireNonNull(report.rankedSites.get(index));
+                    List<Coverage.MergedLog> previousLogs = site.certificate.coverage().mergedLogs();
+                    ranking.applyReport(site, next, update, state.monotonicMs);
                     state.sites.handleCertified(
                             report.site,
                             next.streamId().incarnationId(),
                             update.certificate().watermark());
-                    if (!previousLogs.equals(ranking.getMergedLogs(report.site))) {
+                    if (!previousLogs.equals(site.certificate.coverage().mergedLogs())) {
                         handleMergesChanged(ranking, report.site, previousLogs);
+                        report.findSites();
                     }
                 }
             }
@@ -308,14 +350,7 @@ final class ReportApplier {
     }
 
     /** The two ends may disagree on the certificates before an invalid report too. */
-    private void endStreams(Certify certify) {
-        findRankings(certify)
-                .forEach(ranking -> ranking.getSite(certify.siteId()).endStream());
-    }
-
-    private List<RankingState> findRankings(Certify certify) {
-        return certify.certificates().stream()
-                .flatMap(next -> Stream.ofNullable(state.rankings.find(next.rankingId())))
-                .toList();
+    private static void endStreams(PendingReport report) {
+        report.rankedSites.stream().filter(Objects::nonNull).forEach(RankedSite::endStream);
     }
 }
