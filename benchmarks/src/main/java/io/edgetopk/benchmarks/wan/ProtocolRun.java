@@ -46,6 +46,11 @@ final class ProtocolRun implements ClusterObserver {
     /** From the start of the sites to time 0. */
     private static final long REGISTRATION_US = 5 * SECOND_US;
 
+    /** From the first command to the start of the sites. */
+    private static final long CREATION_US = 2 * SECOND_US;
+    /** Successive seeds shift time 0 against the ticks by this part of a second, which spreads any number of them evenly. */
+    private static final double PHASE_STEP = 0.618034;
+
     private static final int COMPACTION_INTERVAL_SECONDS = 600;
 
     private final Scenario scenario;
@@ -73,16 +78,20 @@ final class ProtocolRun implements ClusterObserver {
         this.scenario = scenario;
         this.seed = seed;
         this.trace = trace;
-        computation = new ComputationModel(scenario.computation, scenario.nanosPerEntry);
+        computation = new ComputationModel(scenario);
         var random = new SplittableRandom(~seed);
         cluster = new Cluster(
                 scheduler, random, () -> random.nextLong(MIN_COMMIT_LATENCY_US, MAX_COMMIT_LATENCY_US), this);
+        if (scenario.hourStartSeconds > 0) {
+            cluster.enablePeriods();
+        }
         var settings = new CoordinatorSettings(scenario.traffic.k, scenario.exactCounts, scenario.maxTrackedEntries);
         for (int i = 1; i <= COORDINATOR_COUNT; i++) {
             cluster.addCoordinator("c" + i).start(settings);
         }
         leader = cluster.initialize(List.of());
         statistics = leader.getProtocol().getStatistics();
+        scheduler.runFor(computeStartDelayUs());
         Map<String, RankingDefinition> initialRankings = scenario.getInitialRankings();
         createInitialRankings(initialRankings);
         startUs = scheduler.getNowUs() + REGISTRATION_US;
@@ -169,19 +178,31 @@ final class ProtocolRun implements ClusterObserver {
         }
     }
 
+    /** Returns the wait after which time 0 has the seed's phase in the tick, or the scenario's hour begins on time. */
+    private long computeStartDelayUs() {
+        if (scenario.hourStartSeconds == 0) {
+            return (long) (Math.abs((double) seed * PHASE_STEP % 1) * SECOND_US);
+        }
+        long hourStartUs = leader.getClock().getEpochMs() * MILLISECOND_US
+                + CREATION_US
+                + REGISTRATION_US
+                + scenario.hourStartSeconds * SECOND_US;
+        return Math.floorMod(-hourStartUs, 3600 * SECOND_US);
+    }
+
     private void createInitialRankings(Map<String, RankingDefinition> definitions) {
         var builtIn = RankingDefinition.createDefault(scenario.traffic.k, scenario.exactCounts);
         boolean keepsBuiltIn = builtIn.equals(definitions.get(RankingDefinition.DEFAULT_NAME));
         if (!keepsBuiltIn) {
             submit(Commands.deleteRanking(RankingDefinition.DEFAULT_NAME));
         }
-        scheduler.runFor(SECOND_US);
+        scheduler.runFor(CREATION_US / 2);
         definitions.forEach((name, definition) -> {
             if (!(keepsBuiltIn && name.equals(RankingDefinition.DEFAULT_NAME))) {
                 submit(Commands.putRanking(name, definition));
             }
         });
-        scheduler.runFor(SECOND_US);
+        scheduler.runFor(CREATION_US / 2);
     }
 
     private void submit(byte[] command) {
@@ -209,8 +230,7 @@ final class ProtocolRun implements ClusterObserver {
                             (roundTripUs - JITTER_US) / 2, JITTER_US, scenario.linkBytesPerSecond, scenario.lossRate));
             node.getHost().setLossBurstUs(scenario.lossBurstMs * MILLISECOND_US);
             node.getHost().setDatagramFaults(scenario.datagramFaults);
-            node.setMaxReadDelayUs(
-                    scenario.computation == ComputationModel.Mode.NONE ? 0 : scenario.maxReadMs * MILLISECOND_US);
+            node.setMaxReadDelayUs(computation.getMaxReadUs(/* isCold= */ false));
             node.setLabels(Scenario.getLabels(site));
             logs.add(new ModelledLog(traffic, site, node.getClock()::getEpochMs));
             node.startProcess();
@@ -220,7 +240,14 @@ final class ProtocolRun implements ClusterObserver {
 
     private void scheduleActions() {
         List<Scenario.Action> actions = new ArrayList<>(scenario.actions);
-        actions.add(new Scenario.Action(scenario.siteLossSeconds, ProtocolRun::disconnectLostSites));
+        actions.add(new Scenario.Action(scenario.siteLossSeconds, run -> run.setLostSitesBlocked(true)));
+        if (scenario.siteReturnSeconds > 0) {
+            actions.add(new Scenario.Action(scenario.siteReturnSeconds, run -> run.setLostSitesBlocked(false)));
+        }
+        if (scenario.traffic.ageSeconds == 0) {
+            actions.add(new Scenario.Action(0, run -> run.setSitesCold(true)));
+            actions.add(new Scenario.Action(ComputationModel.SITE_WARM_UP_SECONDS, run -> run.setSitesCold(false)));
+        }
         for (Scenario.Ranking ranking : scenario.rankings) {
             if (ranking.createdAtSeconds() > 0) {
                 actions.add(new Scenario.Action(
@@ -232,11 +259,15 @@ final class ProtocolRun implements ClusterObserver {
                 () -> action.effect().accept(this)));
     }
 
-    private void disconnectLostSites() {
-        for (SiteNode site : cluster.getSites().subList(scenario.getConnectedSiteCount(), logs.size())) {
+    private void setSitesCold(boolean isCold) {
+        cluster.getSites().forEach(site -> site.setMaxReadDelayUs(computation.getMaxReadUs(isCold)));
+    }
+
+    private void setLostSitesBlocked(boolean isBlocked) {
+        for (SiteNode site : cluster.getSites().subList(logs.size() - scenario.lostSiteCount, logs.size())) {
             for (CoordinatorNode coordinator : cluster.getCoordinators()) {
-                site.getHost().setBlocked(coordinator.getHost(), true);
-                coordinator.getHost().setBlocked(site.getHost(), true);
+                site.getHost().setBlocked(coordinator.getHost(), isBlocked);
+                coordinator.getHost().setBlocked(site.getHost(), isBlocked);
             }
         }
     }
@@ -334,16 +365,14 @@ final class ProtocolRun implements ClusterObserver {
             return 0;
         }
         return computation.chargeCallUs(
-                elapsedNanos,
-                !output.proposals().isEmpty(),
-                () -> (double) statistics.trackedEntries() / scenario.traffic.siteCount);
+                host, output, elapsedNanos, () -> (double) statistics.trackedEntries() / scenario.traffic.siteCount);
     }
 
     @Override
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
         totals.add(Totals.PACKET_HEADER_BYTES, (double) (WireCost.getDatagramLinkBytes(frame.length) - frame.length));
         if (!coordinatorHosts.contains(sender)) {
-            computation.countSiteFrame();
+            computation.countSiteFrame(frame.length);
         }
     }
 

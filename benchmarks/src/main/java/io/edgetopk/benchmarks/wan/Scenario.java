@@ -57,6 +57,10 @@ final class Scenario implements Cloneable {
     int lostSiteCount;
 
     int siteLossSeconds = 100;
+    /** If positive, the lost sites return at this time, and count as connected. */
+    int siteReturnSeconds;
+    /** If positive, an hour of UTC begins at this time, and the cluster closes periods. */
+    int hourStartSeconds;
 
     /** Whether the followers apply the log. That triples the coordinators' work, and only a failover needs it. */
     boolean hasActiveFollowers;
@@ -68,8 +72,12 @@ final class Scenario implements Cloneable {
     /** What a tick cost release 0.2 for each entry of each site, on real processes. */
     int nanosPerEntry = 150;
 
+    /** A key's name of 31 bytes takes 5 microseconds to decode, log and look up. */
+    int nanosPerByte = 160;
     /** A site's read of a cut takes a uniform time up to this, unless computation takes no time. */
-    int maxReadMs = 20;
+    int maxReadMs = 100;
+    /** How many times as long work takes in a JVM that has not compiled it yet. */
+    double coldFactor = 3;
 
     Scenario(String name) {
         this.name = name;
@@ -91,14 +99,14 @@ final class Scenario implements Cloneable {
     }
 
     int getConnectedSiteCount() {
-        return traffic.siteCount - lostSiteCount;
+        return traffic.siteCount - (siteReturnSeconds > 0 ? 0 : lostSiteCount);
     }
 
     static Map<String, String> getLabels(int site) {
         return Map.of(REGION_LABEL, Integer.toString(site % Workload.REGION_COUNT));
     }
 
-    /** Returns the sites of a ranking that are never cut off. */
+    /** Returns the sites of a ranking that are not cut off at the end. */
     BitSet findConnectedSites(RankingDefinition definition) {
         var sites = new BitSet();
         IntStream.range(0, getConnectedSiteCount())

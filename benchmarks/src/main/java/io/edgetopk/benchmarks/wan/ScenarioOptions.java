@@ -53,6 +53,12 @@ final class ScenarioOptions {
     @Option(names = "--entry-nanos", description = "Overrides what a modelled frame costs for each entry of its site.")
     private @Nullable Integer nanosPerEntry;
 
+    @Option(names = "--byte-nanos", description = "Overrides what a modelled frame costs for each of its bytes.")
+    private @Nullable Integer nanosPerByte;
+
+    @Option(names = "--cold-factor", description = "Overrides how many times as slow a modelled cold JVM is.")
+    private @Nullable Integer coldFactor;
+
     /** @throws IllegalArgumentException if a value does not fit {@code scenario} */
     void applyTo(Scenario scenario) {
         override("--sites", siteCount, scenario.lostSiteCount + 1, value -> scenario.traffic.siteCount = value);
@@ -61,6 +67,8 @@ final class ScenarioOptions {
         override("--warm-up", warmUpSeconds, 0, value -> scenario.warmUpSeconds = value);
         override("--seconds", durationSeconds, 10, value -> scenario.durationSeconds = value);
         override("--entry-nanos", nanosPerEntry, 0, value -> scenario.nanosPerEntry = value);
+        override("--byte-nanos", nanosPerByte, 0, value -> scenario.nanosPerByte = value);
+        override("--cold-factor", coldFactor, 1, value -> scenario.coldFactor = value);
         if (kind == WorkloadKind.TIES) {
             throw new IllegalArgumentException("--workload=" + kind + " cannot be sampled by interval");
         } else if (lossRate != null && !(lossRate >= 0 && lossRate < 1)) {

@@ -72,6 +72,10 @@ final class Scenarios {
                 s.traffic.modelledObjectCount = 15_360;
             });
 
+    /** The load of the requirements, on {@code default} and an hourly ranking. */
+    private static final Consumer<Scenario> HOURLY =
+            CDN_KEYS.andThen(s -> s.rankings.add(new Ranking("hourly", "window=hour grace=15s", 0)));
+
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.roundTripsMs = List.of(300);
 
     private static final List<Definition> DEFINITIONS = List.of(
@@ -82,6 +86,16 @@ final class Scenarios {
             define("cdn", "create-five", CDN, createFive(30), measure(30, 120)),
             define("cdn", "one", CDN_KEYS, measure(120, 60)),
             define("cdn", "from-empty", CDN_KEYS, measure(0, 30)),
+            define("events", "first-events", HOURLY, measure(0, 15), startHour(1_800)),
+            define("events", "new-hour", HOURLY, age(60), measure(18, 12), startHour(20)),
+            define("events", "hour-closed", HOURLY, age(60), measure(33, 12), startHour(20)),
+            define("events", "five-created", CDN, age(60), createFive(15), measure(14, 16)),
+            define("events", "crowd-arrives", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), measure(20, 40), s -> {
+                s.traffic.flashStartSeconds = 22;
+            }),
+            define("events", "sites-return", CDN, SIX, age(300), loseSites(40, 15), measure(45, 15), s -> {
+                s.siteReturnSeconds = 45;
+            }),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
             define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),
@@ -227,6 +241,10 @@ final class Scenarios {
             s.warmUpSeconds = warmUpSeconds;
             s.durationSeconds = durationSeconds;
         };
+    }
+
+    private static Consumer<Scenario> startHour(int seconds) {
+        return s -> s.hourStartSeconds = seconds;
     }
 
     private static Consumer<Scenario> lose(double lossRate, int burstMs) {

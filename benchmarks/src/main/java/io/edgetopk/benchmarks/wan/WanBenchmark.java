@@ -33,7 +33,7 @@ public final class WanBenchmark implements Callable<Integer> {
             paramLabel = "SCENARIO",
             defaultValue = "six",
             description =
-                    "Scenario names, all, or the groups cdn, failures, isolation, sharing, content, core, windows,"
+                    "Scenario names, all, or the groups cdn, events, failures, isolation, sharing, content, core, windows,"
                             + " lost, links, loss, paths, shapes and large.")
     private List<String> selectors;
 

@@ -41,12 +41,16 @@ public final class ModelledLog implements SiteLog {
             registration = newRegistration;
             RankingCatalog catalog = newRegistration.catalog();
             rankingNames.forEach((id, name) -> {
-                if (!catalog.containsId(id)) {
+                // A closing entry has a new id for each period, and keeps its counts.
+                if (!catalog.containsId(id)
+                        && catalog.findEntry(name)
+                                .filter(RankingCatalog.Entry::isInternal)
+                                .isEmpty()) {
                     events.removeRanking(name);
                 }
             });
             rankingNames.clear();
-            for (RankingCatalog.Entry entry : catalog.entries()) {
+            for (RankingCatalog.Entry entry : catalog.allEntries()) {
                 rankingNames.put(entry.id(), entry.name());
                 if (events.findRanking(entry.name()).isEmpty()) {
                     events.addRanking(entry.name(), entry.definition(), clockEpochMs.getAsLong());
@@ -73,6 +77,9 @@ public final class ModelledLog implements SiteLog {
 
     @Override
     public long getWatermark() {
+        if (events.getWatermark() == 0) {
+            events.advanceTo(clockEpochMs.getAsLong()); // The site polls for its first record.
+        }
         return events.getWatermark();
     }
 

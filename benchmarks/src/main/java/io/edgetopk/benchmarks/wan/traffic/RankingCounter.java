@@ -90,8 +90,19 @@ public final class RankingCounter {
         while (!panes.isEmpty() && panes.getFirst().startMs() < windowStartMs) {
             panes.removeFirst();
         }
+        CountSnapshot start =
+                panes.isEmpty() ? counter.takeSnapshot() : panes.getFirst().countsBefore();
         CountSnapshot end = counter.takeSnapshot();
-        CountSnapshot start = panes.isEmpty() ? end : panes.getFirst().countsBefore();
+        long windowEndMs = window.isAllTime() || panes.isEmpty()
+                ? windowStartMs
+                : window.getPaneEndMs(panes.getLast().startMs());
+        if (window instanceof Window.Closing) {
+            // The cut is empty until the grace has ended, and then has the oldest pane alone.
+            end = windowStartMs == 0
+                    ? start
+                    : panes.stream().skip(1).map(Pane::countsBefore).findFirst().orElse(end);
+            windowEndMs = windowStartMs == 0 ? 0 : window.getPaneEndMs(windowStartMs);
+        }
         var coverage = new Coverage(
                 first,
                 watermark,
@@ -100,9 +111,7 @@ public final class RankingCounter {
                 counter.projection.isWeighted(),
                 false,
                 windowStartMs,
-                window.isAllTime() || panes.isEmpty()
-                        ? windowStartMs
-                        : window.getPaneEndMs(panes.getLast().startMs()),
+                windowEndMs,
                 List.of());
         cuts.addFirst(new ModelledCut(this, coverage, start, end, cuts.peekFirst(), nowEpochMs));
         if (cuts.size() > RETAINED_CUT_COUNT) {
