@@ -25,6 +25,8 @@ public record Limits(long borderShare, int capacity, boolean holdCut, int dorman
     /** The first capacity for each rank. Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */
     public static final int INITIAL_UNITS_PER_RANK = 16;
 
+    /** Before a k-th count is known, each site sends this many times k of its largest keys. */
+    public static final int FIRST_KEYS_PER_RANK = 3;
     /** Without a rule, a site gives a dormant key at most this part of the border as headroom. */
     public static final double MAX_HEADROOM_BORDER_RATIO = 0.125;
 

@@ -208,13 +208,18 @@ public sealed interface Message {
      * The next certificate of one ranking.
      *
      * @param sealAgeMs how long before the session's latest tick its cut was sealed, or one of the constants
+     * @param isExtraCut true for a new, aligned cut between two ticks, which the ranking's other sites seal too
      */
-    record RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount) {
+    record RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount, boolean isExtraCut) {
         /** The cut is that of the previous certificate. */
         public static final long SAME_CUT = -1;
 
         /** The cut is new, but its window does not start where the leader's clock says. The answer shows it as stale. */
         public static final long MISALIGNED_CUT = -2;
+
+        public RankingReport(int rankingIndex, long sealAgeMs, int adoptedPlanCount) {
+            this(rankingIndex, sealAgeMs, adoptedPlanCount, false);
+        }
     }
 
     /**

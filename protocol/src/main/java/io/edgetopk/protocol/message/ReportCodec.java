@@ -23,6 +23,8 @@ import java.util.TreeMap;
  */
 public final class ReportCodec {
     private static final long MAX_TIME_MS = 1L << 40;
+    /** The code of an extra cut is this minus its age. */
+    private static final long EXTRA_CUT_CODE = RankingReport.MISALIGNED_CUT - 1;
 
     /** Declaration order is part of the wire format. */
     private enum Kind {
@@ -46,7 +48,7 @@ public final class ReportCodec {
         for (RankingReport ranking : report.rankings()) {
             writer.writeBoolean(true);
             writer.writeSigned(ranking.rankingIndex() - nextIndex, 0);
-            writer.writeSigned(ranking.sealAgeMs(), 0);
+            writer.writeSigned(ranking.isExtraCut() ? EXTRA_CUT_CODE - ranking.sealAgeMs() : ranking.sealAgeMs(), 0);
             writer.writeUnsigned(ranking.adoptedPlanCount());
             nextIndex = ranking.rankingIndex() + 1;
         }
@@ -62,8 +64,13 @@ public final class ReportCodec {
         List<RankingReport> rankings = new ArrayList<>();
         for (int nextIndex = 0; reader.readBoolean(); ) {
             int index = checkIndex(nextIndex + reader.readSigned(0));
-            long sealAgeMs = checkRange("sealAgeMs", reader.readSigned(0), RankingReport.MISALIGNED_CUT, MAX_TIME_MS);
-            rankings.add(new RankingReport(index, sealAgeMs, reader.readInt("adoptedPlanCount")));
+            long ageCode = checkRange("sealAgeMs", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
+            boolean isExtraCut = ageCode <= EXTRA_CUT_CODE;
+            rankings.add(new RankingReport(
+                    index,
+                    isExtraCut ? EXTRA_CUT_CODE - ageCode : ageCode,
+                    reader.readInt("adoptedPlanCount"),
+                    isExtraCut));
             nextIndex = index + 1;
         }
         checkRange("ranking count", rankings.size(), 0, RankingCatalog.MAX_ENTRIES);

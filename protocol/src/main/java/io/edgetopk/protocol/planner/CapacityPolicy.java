@@ -13,8 +13,6 @@ import java.util.stream.Stream;
  * carry, and once a tie at rank k is decided by key.
  */
 final class CapacityPolicy {
-    /** Before a k-th count is known, each site sends this many times k of its largest keys. */
-    private static final int COLD_START_KEYS_PER_RANK = 3;
 
     /** The leader verifies this many entries in a few milliseconds, so up to here no key becomes dormant. */
     private static final int MAX_BASE_TOTAL_UNITS = 400_000;
@@ -34,7 +32,7 @@ final class CapacityPolicy {
 
     /** Allows for the longest keys if fewer than k keys have filled a site. */
     static int chooseColdStartCapacity(PlannerInput input) {
-        int keyCount = COLD_START_KEYS_PER_RANK * input.result().k();
+        int keyCount = Limits.FIRST_KEYS_PER_RANK * input.result().k();
         boolean hasLongKeys = input.getReachableCertificates().stream()
                 .anyMatch(certificate -> certificate.getCapacityUnits() > keyCount
                         || (certificate.backlog().raisedBorder() > 0 && certificate.isAtCapacity(keyCount)));
@@ -50,6 +48,17 @@ final class CapacityPolicy {
         boolean grows = needed > current && !hasGrowingBacklog && !isTieDecided;
         return Math.min(
                 getStableMaxCapacity(input, current), grows || needed < current / SHRINK_RATIO ? needed : current);
+    }
+
+    /** Young counts grow threefold in a tick. Under borders of 0 their entries do too, and a larger capacity would come a tick late. */
+    static Limits allowForGrowth(PlannerInput input, Limits limits) {
+        int neededUnits = input.hasGrowingBacklog() ? 0 : Integer.highestOneBit(2 * HEADROOM * getMaxUnits(input));
+        return new Limits(
+                limits.borderShare(),
+                Math.max(limits.capacity(), Math.min(neededUnits, getStableMaxCapacity(input, limits.capacity()))),
+                limits.holdCut(),
+                limits.dormancyThreshold(),
+                limits.precisionBits());
     }
 
     /** A window has no dormant keys, because nothing would remove them when they expire. */

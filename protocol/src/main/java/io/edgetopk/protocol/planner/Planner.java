@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     /** What the planner is doing. */
     private enum State {
+        /** The counts are a few ticks old at most, and {@link YoungPlanner} chooses the targets. */
+        YOUNG,
         /** The order is proved. A plan for any reason but the first takes effect in the next tick. */
         MONITORING,
         /** A key that no site tracks could be ranked, or no site is reachable. Only the limits and the prefix are planned. */
@@ -77,6 +80,7 @@ public final class Planner {
      */
     public record Decision(Targets targets, boolean urgent, Set<Key> unprovedKeys) {}
 
+    private final YoungPlanner youngPlanner = new YoungPlanner();
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
@@ -102,7 +106,21 @@ public final class Planner {
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;
         expiries.update(input);
+        WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Limits limits = borderPolicy.chooseLimits(input, targets.limits());
+        Optional<Targets> youngTargets = youngPlanner.chooseTargets(input, targets, limits);
+        if (youngTargets.isPresent()) {
+            state = State.YOUNG;
+            targets = youngTargets.get();
+            watchListFull = false;
+            return new Decision(targets, !input.reachableResult().isProved(), Set.of());
+        } else if (state == State.YOUNG && input.reachableResult().isProved()) {
+            targets = Targets.NONE; // An allocation prefers the current rules, and these have no slack to keep.
+        }
+        return updateFromTrends(input, limits);
+    }
+
+    private Decision updateFromTrends(PlannerInput input, Limits limits) {
         boolean isSameTick = input.nowMs() - LATE_REPORT_INTERVAL_MS < updatedAtMs;
         if (isSameTick && input.isProved() && state == State.MONITORING && limits.equals(targets.limits())) {
             return new Decision(targets, false, Set.of());
@@ -110,7 +128,6 @@ public final class Planner {
         updatedAtMs = input.nowMs();
         boolean isAtRest = input.getReachableCounts().equals(previousCounts);
         previousCounts = input.getReachableCounts();
-        WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasMonitoring = state == State.MONITORING;

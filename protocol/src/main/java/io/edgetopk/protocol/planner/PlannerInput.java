@@ -51,6 +51,12 @@ public record PlannerInput(
         return sites.stream().filter(Site::reachable).map(Site::certificate).toList();
     }
 
+    double getTotal() {
+        return sites.stream()
+                .mapToDouble(site -> (double) site.certificate().coverage().total())
+                .sum();
+    }
+
     double getReachableTotal() {
         return sumReachable(certificate -> certificate.coverage().total());
     }

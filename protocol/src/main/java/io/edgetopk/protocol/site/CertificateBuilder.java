@@ -49,8 +49,13 @@ public final class CertificateBuilder {
      * How many bytes of new keys, before compression, the link can take in this report, and in a tick.
      *
      * @param deferrableBytes a key just above the border is added only within this many, and otherwise in a later tick
+     * @param maxLargeKeys the border is raised over all but this many of the largest keys, tracked or not
      */
-    public record KeyBudget(long reportBytes, long deferrableBytes, long tickBytes) {}
+    public record KeyBudget(long reportBytes, long deferrableBytes, long tickBytes, int maxLargeKeys) {
+        public KeyBudget(long reportBytes, long deferrableBytes, long tickBytes) {
+            this(reportBytes, deferrableBytes, tickBytes, Integer.MAX_VALUE);
+        }
+    }
 
     /** A key is rising if its share of the total has passed that of the border by this factor within one tick. */
     private static final double RISING_RATIO = 1.0625;

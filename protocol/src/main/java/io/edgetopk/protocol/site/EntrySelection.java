@@ -93,7 +93,7 @@ final class EntrySelection {
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
         reactivateKeys(found.exceedingKeys());
-        selectLargestKeys(found.largest());
+        selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
     }
 
@@ -140,7 +140,7 @@ final class EntrySelection {
         }
     }
 
-    private void selectLargestKeys(LargestKeys largest) {
+    private void selectLargestKeys(LargestKeys largest, int maxLargeKeys) {
         Map<Key, Integer> indexes = new HashMap<>(2 * counts.length);
         draft.getKeys().forEach(key -> indexes.put(key, indexes.size()));
         List<KeyCount> keys = new ArrayList<>(largest.keys());
@@ -153,9 +153,11 @@ final class EntrySelection {
         // The store's bound on the omitted counts can exceed the total.
         long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
+        int remainingKeys = maxLargeKeys;
         for (KeyCount key : keys) {
             Integer index = indexes.get(key.key());
-            boolean isDeferred = index == null && isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey;
+            boolean isDeferred = remainingKeys-- == 0
+                    || (index == null && isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey);
             if (key.count() <= draft.getPlannedBorder()
                     || isDeferred
                     || !(index == null ? tryAdd(key) : tryRetain(index))) {

@@ -96,6 +96,10 @@ final class LeaderClock {
         return nowMs + offsetMs;
     }
 
+    int getTickMs() {
+        return schedule.tickMs();
+    }
+
     /** Returns when the next tick is due, on the site's clock. */
     long getNextTickMs() {
         return nextTickMs - offsetMs;
@@ -109,7 +113,7 @@ final class LeaderClock {
         return createTick(timeMs, nowMs);
     }
 
-    /** Returns a tick outside the schedule, for the first report of the session. */
+    /** Returns a tick outside the schedule. */
     Tick createImmediateTick(long nowMs) {
         return createTick(nowMs + offsetMs, nowMs);
     }

@@ -3,9 +3,11 @@ package io.edgetopk.protocol.site;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.LinkScheduler;
+import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
@@ -44,6 +46,7 @@ final class RankingReporter {
 
     final int index;
     final CountResponder counts;
+    final CutSchedule cuts;
 
     /** Its id is fixed, but a catalog update can change the rules of its time zone. */
     RankingCatalog.Entry ranking;
@@ -57,6 +60,8 @@ final class RankingReporter {
     private final List<Payload> pendingPlans = new ArrayList<>();
 
     private @Nullable Tick pendingTick;
+    private boolean isPendingCutExtra;
+    private boolean isCutExtra;
     private @Nullable Cut cut;
     private long sealedAtMs;
     private long startedAtMs = Long.MIN_VALUE;
@@ -74,11 +79,13 @@ final class RankingReporter {
             RankingCatalog.Entry ranking,
             StreamStart start,
             RankingStream stream,
+            CutSchedule cuts,
             LinkScheduler<?> scheduler,
             InputProgress input,
             ObjLongConsumer<ReportPart> listener) {
         this.index = index;
         this.stream = stream;
+        this.cuts = cuts;
         counts = new CountResponder(stream);
         this.scheduler = scheduler;
         this.input = input;
@@ -88,12 +95,21 @@ final class RankingReporter {
         builder = new CertificateBuilder(stream.certificates.getLatest());
     }
 
-    void handleTick(Tick tick) {
+    void handleTick(Tick tick, long nowMs) {
+        if (ranking.isInternal() || cuts.handleTick(tick, ranking.definition().window(), nowMs)) {
+            requestCut(tick, /* isExtra= */ false);
+        }
+    }
+
+    /** See {@link RankingReport#isExtraCut}. */
+    void requestCut(Tick tick, boolean isExtra) {
         pendingTick = tick;
+        isPendingCutExtra = isExtra;
     }
 
     /** Returns true if the plan is urgent. */
-    boolean handlePlan(Payload encodedPlan) {
+    boolean handlePlan(Payload encodedPlan, long nowMs) {
+        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(nowMs));
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
         pendingPlans.add(encodedPlan);
         hasUrgentPlan |= isUrgent;
@@ -165,8 +181,12 @@ final class RankingReporter {
         KeyBudget budget = new KeyBudget(
                 (long) (scheduler.getPartBytes() / compressionRatio),
                 (long) (deferrableBytes / compressionRatio),
-                (long) (tickBytes / compressionRatio));
+                (long) (tickBytes / compressionRatio),
+                cuts.hasOutdatedLimits()
+                        ? Limits.FIRST_KEYS_PER_RANK * ranking.definition().k()
+                        : Integer.MAX_VALUE);
         CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
+        isCutExtra = sealsCut && isPendingCutExtra;
         pendingTick = null;
         pendingPlans.clear();
         hasUrgentPlan = false;
@@ -206,6 +226,9 @@ final class RankingReporter {
         double elapsedTicks = (double) (startedAtMs - sealedAtMs) / tick.lengthMs();
         cut = tick.flagPeriod(sealed, ranking.definition().window(), input);
         sealedAtMs = startedAtMs;
+        if (!ranking.isInternal()) {
+            cuts.handleSealed(coverage, sealedAtMs);
+        }
         startBuild(kind, elapsedTicks, request, output);
         return true;
     }
@@ -241,6 +264,8 @@ final class RankingReporter {
                                 ranking.definition().window(),
                                 source.getCoverage().windowStartMs()));
         listener.accept(
-                new ReportPart(this, sealTick, isAligned, request.plans().size(), result), nowMs);
+                new ReportPart(
+                        this, sealTick, isAligned, isCutExtra, request.plans().size(), result),
+                nowMs);
     }
 }

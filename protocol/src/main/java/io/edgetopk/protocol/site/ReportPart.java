@@ -15,6 +15,7 @@ record ReportPart(
         RankingReporter source,
         @Nullable Tick sealTick,
         boolean isAligned,
+        boolean isExtraCut,
         int adoptedPlanCount,
         CertificateBuilder.Result result) {
     RecordProjection getProjection() {
@@ -26,6 +27,6 @@ record ReportPart(
         if (sealTick != null) {
             sealAgeMs = isAligned ? Math.max(0, latestTick.timeMs() - sealTick.timeMs()) : RankingReport.MISALIGNED_CUT;
         }
-        return new RankingReport(source.index, sealAgeMs, adoptedPlanCount);
+        return new RankingReport(source.index, sealAgeMs, adoptedPlanCount, isExtraCut && isAligned);
     }
 }

@@ -47,7 +47,13 @@ final class ReportSender {
     }
 
     /** Sends the routine parts. If {@code isTick}, the first frame announces {@code tick}, even without a part. */
-    void sendRoutineParts(Tick tick, boolean isTick, @Nullable SiteStatus status, long nowMs, MessageSender link) {
+    void sendRoutineParts(
+            Tick tick,
+            boolean isTick,
+            boolean isScheduled,
+            @Nullable SiteStatus status,
+            long nowMs,
+            MessageSender link) {
         List<ReportPart> parts = sortForSharing(scheduler.takeRoutineParts());
         List<Group> groups = new ArrayList<>();
         if (!parts.isEmpty()) {
@@ -61,8 +67,8 @@ final class ReportSender {
             boolean announcesTick = isTick && index == 0;
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
-            // A timeout reveals the loss of a tick's first frame, and a gap that of any other but the last.
-            boolean isLossDetected = announcesTick || index < groups.size() - 1;
+            // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
+            boolean isLossDetected = (announcesTick && isScheduled) || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
                     link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
         }

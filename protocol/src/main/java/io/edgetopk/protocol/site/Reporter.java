@@ -65,6 +65,9 @@ final class Reporter {
 
     private @Nullable Tick latestTick;
     private boolean isTickUnsent;
+    /** False if the latest tick is only for some rankings' cuts, so that the leader does not expect its frame. */
+    private boolean isTickScheduled;
+
     private long frameDeadlineMs = Long.MAX_VALUE;
 
     /** Null until the first tick, which replaces whatever status an earlier session left. */
@@ -84,11 +87,10 @@ final class Reporter {
         return rankings.values().stream().anyMatch(reporter -> reporter.ranking.id() == rankingId);
     }
 
-    /** The ranking's first report is that of the next tick. */
-    void addRanking(RankingCatalog.Entry entry, StreamStart start, RankingStream stream) {
+    void addRanking(RankingCatalog.Entry entry, StreamStart start, RankingStream stream, CutSchedule cuts) {
         rankings.put(
                 nextIndex,
-                new RankingReporter(nextIndex, entry, start, stream, scheduler, input, this::handleCertificate));
+                new RankingReporter(nextIndex, entry, start, stream, cuts, scheduler, input, this::handleCertificate));
         nextIndex++;
     }
 
@@ -148,7 +150,7 @@ final class Reporter {
             Payload payload = new Payload(plan.plan(), keys.subList(keyIndex, keyIndex + plan.keyCount()));
             keyIndex += plan.keyCount();
             RankingReporter ranking = rankings.get(plan.rankingIndex());
-            if (ranking != null && ranking.handlePlan(payload) && latestTick == null) {
+            if (ranking != null && ranking.handlePlan(payload, nowMs) && latestTick == null) {
                 startTick(clock.createImmediateTick(nowMs), nowMs);
             }
         }
@@ -169,7 +171,7 @@ final class Reporter {
                 Math.min(clock.getNextTickMs(), frameDeadlineMs),
                 isTickUnsent ? Long.MAX_VALUE : scheduler.getNextDeadlineMs());
         for (RankingReporter ranking : rankings.values()) {
-            deadlineMs = Math.min(deadlineMs, ranking.getNextDeadlineMs());
+            deadlineMs = Math.min(deadlineMs, Math.min(ranking.getNextDeadlineMs(), ranking.cuts.getNextDeadlineMs()));
         }
         return deadlineMs;
     }
@@ -179,6 +181,7 @@ final class Reporter {
         if (!isTickUnsent && nowMs >= clock.getNextTickMs()) {
             startTick(clock.takeDueTick(nowMs), nowMs);
         }
+        rankings.values().forEach(ranking -> requestDueCut(ranking, nowMs));
         boolean isComplete = rankings.values().stream()
                 .allMatch(ranking ->
                         ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS && nowMs < ranking.getNextDeadlineMs());
@@ -186,7 +189,12 @@ final class Reporter {
                 && (isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()))) {
             Tick tick = Objects.requireNonNull(latestTick);
             sender.sendRoutineParts(
-                    tick, isTickUnsent, isTickUnsent ? takeChangedStatus(tick, nowMs) : null, nowMs, link);
+                    tick,
+                    isTickUnsent,
+                    isTickScheduled,
+                    isTickUnsent ? takeChangedStatus(tick, nowMs) : null,
+                    nowMs,
+                    link);
             isTickUnsent = false;
             frameDeadlineMs = Long.MAX_VALUE;
         }
@@ -210,10 +218,26 @@ final class Reporter {
     }
 
     private void startTick(Tick tick, long nowMs) {
+        announceTick(tick, /* isScheduled= */ true, nowMs);
+        rankings.values().forEach(ranking -> ranking.handleTick(tick, nowMs));
+    }
+
+    /** A cut between two ticks needs a tick of its own for its time, unless one is just being reported. */
+    private void requestDueCut(RankingReporter ranking, long nowMs) {
+        CutSchedule.DueCut due = ranking.cuts.takeDueCut(clock.getTickMs(), nowMs);
+        if (due != CutSchedule.DueCut.NONE) {
+            if (!isTickUnsent) {
+                announceTick(clock.createImmediateTick(nowMs), /* isScheduled= */ false, nowMs);
+            }
+            ranking.requestCut(Objects.requireNonNull(latestTick), due == CutSchedule.DueCut.EXTRA);
+        }
+    }
+
+    private void announceTick(Tick tick, boolean isScheduled, long nowMs) {
         latestTick = tick;
         isTickUnsent = true;
+        isTickScheduled = isScheduled;
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
-        rankings.values().forEach(ranking -> ranking.handleTick(tick));
     }
 
     private void handleCertificate(ReportPart part, long nowMs) {

@@ -368,7 +368,7 @@ public final class SiteProtocol implements LinkProtocol {
         dropDeletedStreams(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
         Reporter started = diverged ? null : new Reporter(settings, resume, eventClock, input, nowMs);
-        if (started == null || startStreams(started, counted.entries(), resume.streams())) {
+        if (started == null || startStreams(started, counted.entries(), resume.streams(), OptionalLong.empty())) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
             reporter = started;
         } else {
@@ -427,7 +427,10 @@ public final class SiteProtocol implements LinkProtocol {
             RankingCatalog counted = task.registration().getCountedRankings();
             dropDeletedStreams(counted, output);
             if (!startStreams(
-                    session, findAddedRankings(session, counted), ((CatalogUpdate) task.answer()).streams())) {
+                    session,
+                    findAddedRankings(session, counted),
+                    ((CatalogUpdate) task.answer()).streams(),
+                    OptionalLong.of(nowMs))) {
                 closeReporter();
                 sendHellos(locator.getLinkIds(), output);
             }
@@ -463,13 +466,18 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** Rewinds each ranking to its start and adds it to {@code session}. Returns false if one has had to start a new stream. */
-    private boolean startStreams(Reporter session, List<RankingCatalog.Entry> entries, List<StreamStart> starts) {
+    private boolean startStreams(
+            Reporter session, List<RankingCatalog.Entry> entries, List<StreamStart> starts, OptionalLong createdAtMs) {
         boolean continuesAll = true;
         for (int index = 0; index < entries.size(); index++) {
             RankingStream stream = getStream(entries.get(index).id());
             StreamStart start = starts.get(index);
             continuesAll &= stream.certificates.rewindTo(start.baseSequence(), start.baseDigest());
-            session.addRanking(entries.get(index), start, stream);
+            CutSchedule cuts = new CutSchedule(log::getWatermark);
+            if (!entries.get(index).isInternal()) {
+                createdAtMs.ifPresent(cuts::handleCreated);
+            }
+            session.addRanking(entries.get(index), start, stream, cuts);
         }
         return continuesAll;
     }

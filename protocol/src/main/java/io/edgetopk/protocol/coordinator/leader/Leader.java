@@ -282,12 +282,12 @@ public final class Leader {
             session.createUpdates(report, certificates, session.getNames().decodeKeys(report.keyNames(), Lane.ROUTINE))
                     .forEach(batcher::add);
         }
-        for (NextCertificate next : certificates) {
-            if (session.hasRanking(next.rankingId())) {
-                boolean isReply = !session.getPlanStream(next.rankingId()).hasUnansweredUrgentPlan();
-                proposeByMs = plans.getRanking(next.rankingId())
-                        .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
-                batcher.verifyBy(next.rankingId(), proposeByMs);
+        for (int index = 0; index < certificates.size(); index++) {
+            int rankingId = certificates.get(index).rankingId();
+            if (session.hasRanking(rankingId)) {
+                boolean isExtraCut = report.rankings().get(index).isExtraCut();
+                proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, nowMs);
+                batcher.verifyBy(rankingId, proposeByMs);
             }
         }
         if (report.status() != null) {

@@ -93,7 +93,15 @@ final class PlanDispatcher {
         return planCount;
     }
 
-    RankingLeader getRanking(int rankingId) {
+    /** Returns by when a ranking's part of a report should be verified. */
+    long handleReport(Session session, int rankingId, boolean isCurrentTick, boolean isExtraCut, long nowMs) {
+        RankingLeader ranking = getRanking(rankingId);
+        boolean isReply = !session.getPlanStream(rankingId).hasUnansweredUrgentPlan();
+        long dueMs = ranking.handleReport(session.getSiteId(), isReply, isCurrentTick, schedule, nowMs);
+        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), schedule, nowMs) : dueMs;
+    }
+
+    private RankingLeader getRanking(int rankingId) {
         return Objects.requireNonNull(rankings.get(rankingId));
     }
 
@@ -105,7 +113,7 @@ final class PlanDispatcher {
         return nextSendMs;
     }
 
-    /** Starts and ends rankings in {@code sessions}. A new ranking has nothing to report before the next tick. */
+    /** Starts and ends rankings in {@code sessions}.  */
     void updateCatalog(Collection<Session> sessions, long nowMs, Output output) {
         followCatalog();
         Set<RankingLeader> started = new LinkedHashSet<>();
@@ -116,7 +124,7 @@ final class PlanDispatcher {
             }
             sendDuePlans(session, nowMs, output);
         }
-        started.forEach(ranking -> startRound(ranking, sessions, schedule.getNextTickMs()));
+        started.forEach(ranking -> startRound(ranking, sessions, nowMs));
     }
 
     void endSession(Session session) {
@@ -205,7 +213,7 @@ final class PlanDispatcher {
         rankings.values().removeIf(ranking -> registry.find(ranking.state.id) == null);
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
-                    entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, id)));
+                    entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, entry)));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +18,8 @@ import java.util.function.Predicate;
 final class RankingLeader {
     /** The quorum of a round is all but its sites divided by this. At 1% loss, about as many bulk replies need a retransmission. */
     private static final int MISSING_REPLY_DIVISOR = 10;
+    /** The planner waits this long for the log to take the reports of an extra cut, as their verification does. */
+    private static final long MAX_EXTRA_CUT_QUEUE_MS = 1500;
 
     final RankingState state;
     final RankingPlanner planner;
@@ -25,6 +29,14 @@ final class RankingLeader {
 
     /** The sites whose reply in this round has not arrived. A ranking's first reports are a round too. */
     private final Set<String> roundSites = new HashSet<>();
+
+    /** The sites whose report of the latest extra cut has not arrived. */
+    private final Set<String> extraCutSites = new HashSet<>();
+
+    private int maxMissingExtraCuts;
+    private long extraCutDeadlineMs = Long.MIN_VALUE;
+    /** True from the first report of an extra cut until the planner has run. */
+    private boolean isCollectingExtraCuts;
 
     private int maxMissingReplies;
     private long awaitDeadlineMs = Long.MIN_VALUE;
@@ -70,15 +82,39 @@ final class RankingLeader {
      * @param isReply true if the report answers all urgent plans
      */
     long handleReport(String siteId, boolean isReply, boolean isCurrentTick, TickSchedule schedule, long nowMs) {
-        if (isReply) {
-            roundSites.remove(siteId);
-        }
-        if (isReply && isCurrentTick && awaitedSites.remove(siteId) && awaitedSites.isEmpty()) {
+        boolean isInRound = isReply && roundSites.remove(siteId);
+        boolean endsTick = isReply && isCurrentTick && awaitedSites.remove(siteId) && awaitedSites.isEmpty();
+        if (endsTick || (isInRound && roundSites.isEmpty())) {
             return nowMs;
-        } else if (!awaitedSites.isEmpty() && nowMs < awaitDeadlineMs) {
+        } else if (isInRound && nowMs < roundDeadlineMs) {
+            return roundDeadlineMs; // A tick that has begun meanwhile must not delay the round.
+        } else if (!isInRound && !awaitedSites.isEmpty() && nowMs < awaitDeadlineMs) {
             return awaitDeadlineMs;
         }
         return nowMs + (hasQuorum() ? schedule.getLateDelayMs() : schedule.getReportTimeoutMs());
+    }
+
+    /**
+     * Returns by when the report of a cut between two ticks should be verified. The first such report makes the ranking wait for a
+     * quorum of the other sites, but only until a deadline, because a site without events seals no such cut.
+     */
+    long handleExtraCut(String siteId, TickSchedule schedule, long nowMs) {
+        if (!extraCutSites.remove(siteId)) {
+            // The first records of a site that joins a running ranking are no start at the others.
+            boolean isFirst = !hasRecords(state.getSite(siteId));
+            extraCutSites.clear();
+            state.sites.values().stream()
+                    .filter(site -> site.isReachable() && !(isFirst && hasRecords(site)))
+                    .forEach(site -> extraCutSites.add(site.getId()));
+            maxMissingExtraCuts = extraCutSites.size() / MISSING_REPLY_DIVISOR;
+            extraCutSites.remove(siteId);
+            extraCutDeadlineMs = nowMs + schedule.getReportTimeoutMs();
+            isCollectingExtraCuts = true;
+        }
+        if (awaitsExtraCuts(nowMs)) {
+            return extraCutDeadlineMs;
+        }
+        return isCollectingExtraCuts ? nowMs : nowMs + schedule.getLateDelayMs();
     }
 
     void markChanged() {
@@ -87,11 +123,28 @@ final class RankingLeader {
 
     /** Returns true if the planner should run after this commit. */
     boolean takePlannerRun(Batcher batcher, long nowMs) {
+        if (awaitsExtraCuts(nowMs)) {
+            batcher.verifyBy(state.id, extraCutDeadlineMs);
+            return false;
+        }
         boolean isRoundOpen = !hasQuorum()
+                || (isCollectingExtraCuts
+                        && nowMs - MAX_EXTRA_CUT_QUEUE_MS < extraCutDeadlineMs
+                        && batcher.hasQueuedReports(state.id))
                 || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
         hasChanged &= !isDue;
+        isCollectingExtraCuts &= !isDue;
         return isDue;
+    }
+
+    private boolean awaitsExtraCuts(long nowMs) {
+        return nowMs < extraCutDeadlineMs && extraCutSites.size() > maxMissingExtraCuts;
+    }
+
+    private static boolean hasRecords(RankedSite site) {
+        Coverage coverage = site.getCertificate().coverage();
+        return coverage.watermark() >= coverage.first();
     }
 
     private boolean hasQuorum() {

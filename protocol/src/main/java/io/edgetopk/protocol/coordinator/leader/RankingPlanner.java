@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
 import io.edgetopk.protocol.coordinator.state.RankingScope;
 import io.edgetopk.protocol.coordinator.state.RankingState;
@@ -14,6 +15,9 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.List;
 import java.util.Set;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
@@ -32,6 +36,7 @@ final class RankingPlanner {
 
     private final RankingRegistry registry;
     private final RankingState ranking;
+    private final boolean hasPeriods;
     private final Planner planner = new Planner();
     private PlanBuilder builder = new PlanBuilder(Targets.NONE);
 
@@ -42,9 +47,10 @@ final class RankingPlanner {
 
     private boolean hasTargets;
 
-    RankingPlanner(RankingRegistry registry, int rankingId) {
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry) {
         this.registry = registry;
-        ranking = registry.get(rankingId);
+        ranking = registry.get(entry.id());
+        hasPeriods = entry.definition().window() instanceof Window.Calendar;
     }
 
     /** Returns false until the first {@link #update}. */
@@ -120,9 +126,34 @@ final class RankingPlanner {
         if (!ignoresOffsets) {
             return result;
         }
+        return verifyWithoutOffsets(scope.sites(), settings);
+    }
+
+    private VerificationResult verifyWithoutOffsets(List<RankedSite> sites, CoordinatorSettings settings) {
         Verifier verifier = new Verifier(new DormantKeys(), ranking.getLocators());
-        verifier.replaceAll(RankingState.getCertificates(scope.sites()));
+        verifier.replaceAll(RankingState.getCertificates(sites));
         return verifier.verify(settings.k(), settings.exactCounts());
+    }
+
+    /**
+     * Returns {@code sites} without the few whose first report of a new period is still on its way. One certificate of the old period
+     * would outweigh all others. A site that stays behind, as with a wrong clock, is stale and is not left out.
+     */
+    private List<RankedSite> removeLateSites(List<RankedSite> sites, long nowMs) {
+        if (!hasPeriods) {
+            return sites;
+        }
+        long startMs =
+                sites.stream().mapToLong(RankingPlanner::getWindowStartMs).max().orElse(0);
+        List<RankedSite> current = sites.stream()
+                .filter(site -> getWindowStartMs(site) == startMs
+                        || site.getSealedAtMs() < nowMs - 2 * Publication.MAX_FRESH_AGE_MS)
+                .toList();
+        return 2 * current.size() > sites.size() ? current : sites;
+    }
+
+    private static long getWindowStartMs(RankedSite site) {
+        return site.getCertificate().coverage().windowStartMs();
     }
 
     /**
@@ -143,14 +174,23 @@ final class RankingPlanner {
 
     private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
+        List<RankedSite> sites = removeLateSites(all.sites(), nowMs);
+        VerificationResult result = all.result();
+        VerificationResult reachableResult = getReachableResult(settings);
+        if (sites.size() < all.sites().size()) {
+            List<RankedSite> reachable =
+                    sites.stream().filter(RankedSite::isReachable).toList();
+            result = verifyWithoutOffsets(sites, settings);
+            reachableResult = reachable.size() == sites.size() ? result : verifyWithoutOffsets(reachable, settings);
+        }
         return new PlannerInput(
-                all.sites().stream()
+                sites.stream()
                         .map(site -> new PlannerInput.Site(
                                 ranking.getVerifier().getCertificate(site.getId()), site.isReachable()))
                         .toList(),
                 ranking.getVerifier().getKeyTable(),
-                all.result(),
-                getReachableResult(settings),
+                result,
+                reachableResult,
                 settings.exactCounts(),
                 all.siteCapacity(),
                 ranking.getDormantKeys().getKeyCount(),

@@ -42,6 +42,11 @@ public final class RankedSite {
         return certificate;
     }
 
+    /** Returns when the certificate's cut was sealed, on the leader's clock, or {@link #UNKNOWN_TIME}. */
+    public long getSealedAtMs() {
+        return sealedAtMs;
+    }
+
     public String getId() {
         return site.id;
     }

@@ -1,0 +1,166 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.LeaderClock.Tick;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides at which ticks one ranking seals a cut, and when it seals one between two ticks.
+ *
+ * <p>Counts <i>start</i> with a ranking's creation, with the first record that it covers, and with each calendar period. Their first
+ * proof needs a round, for which a cut a whole tick later leaves no time, and a cut of a few milliseconds names the wrong
+ * keys. So the first cut is {@link #FIRST_CUT_DELAY_MS} after the start, whatever the phase of the ticks.
+ *
+ * <table>
+ *   <caption>Phases</caption>
+ *   <tr><th>phase<th>a tick<th>at its deadline
+ *   <tr><td>{@code REGULAR}<td>seals<td>
+ *   <tr><td>{@code AWAITING_RECORDS}<td>seals<td>{@code BEFORE_FIRST_CUT} if the log has grown
+ *   <tr><td>{@code BEFORE_LAST_CUT}<td>seals<td>seals; {@code BEFORE_FIRST_CUT}
+ *   <tr><td>{@code BEFORE_FIRST_CUT}<td>is skipped<td>seals; {@code AWAITING_PLAN}, or {@code REGULAR} if the cut is empty
+ *   <tr><td>{@code AWAITING_PLAN}<td>is skipped<td>seals if a tick was skipped; {@code REGULAR}
+ * </table>
+ */
+final class CutSchedule {
+    /** What is due between two ticks. */
+    enum DueCut {
+        NONE,
+        /** A cut that the ranking's other sites seal at about the same time. */
+        EXTRA,
+        /** The cut of a skipped tick. */
+        DEFERRED
+    }
+
+    private enum Phase {
+        REGULAR,
+        /** The ranking covers no record yet. */
+        AWAITING_RECORDS,
+        /** A period ends. Its last events must not wait for the first proof of the next. */
+        BEFORE_LAST_CUT,
+        BEFORE_FIRST_CUT,
+        /** A second cut would send other keys, and evict some of those that the leader's first round asks for. */
+        AWAITING_PLAN
+    }
+
+    static final long FIRST_CUT_DELAY_MS = 500;
+    private static final long POLL_INTERVAL_MS = 50;
+    /** A period's last cut is this long before its end. A tick that is up to twice as early serves as that cut. */
+    private static final long LAST_CUT_LEAD_MS = 30;
+    /** The site's wall clock leads its bound on the leader's by the link's delay. Any further lead is a wrong clock. */
+    private static final long MAX_CLOCK_LEAD_MS = 300;
+
+    private final LongSupplier logWatermark;
+    private Phase phase = Phase.REGULAR;
+    private long deadlineMs = Long.MAX_VALUE;
+    private long sealedWatermark;
+    private long sealedProgress;
+    /** True if the counts have grown between the last two cuts. */
+    private boolean isActive;
+
+    private boolean isNewPeriod;
+    private boolean hasSkippedTick;
+
+    CutSchedule(LongSupplier logWatermark) {
+        this.logWatermark = logWatermark;
+    }
+
+    /** Call if the site has adopted the ranking at {@code nowMs}. */
+    void handleCreated(long nowMs) {
+        setPhase(Phase.BEFORE_FIRST_CUT, nowMs + FIRST_CUT_DELAY_MS);
+    }
+
+    long getNextDeadlineMs() {
+        return deadlineMs;
+    }
+
+    /** Returns true from a period's first cut until its first plan. The site's limits are still those of the old period. */
+    boolean hasOutdatedLimits() {
+        return isNewPeriod && phase == Phase.AWAITING_PLAN;
+    }
+
+    /** Returns true if the ranking seals a cut for {@code tick}, which is on the leader's schedule. */
+    boolean handleTick(Tick tick, Window window, long nowMs) {
+        pollLog(nowMs);
+        if (phase == Phase.BEFORE_FIRST_CUT || phase == Phase.AWAITING_PLAN) {
+            hasSkippedTick = true;
+            return false;
+        } else if (window instanceof Window.Calendar && isActive && tick.doClocksAgree()) {
+            long leadMs = Math.max(0, Math.min(MAX_CLOCK_LEAD_MS, tick.clockDifferenceMs()));
+            long remainingMs = window.getPaneEndMs(tick.epochMs()) - tick.epochMs() - leadMs;
+            if (remainingMs <= 2 * LAST_CUT_LEAD_MS) {
+                startPeriod(nowMs + remainingMs);
+            } else if (remainingMs <= tick.lengthMs() + 2 * LAST_CUT_LEAD_MS) {
+                setPhase(Phase.BEFORE_LAST_CUT, nowMs + remainingMs - LAST_CUT_LEAD_MS);
+            }
+        }
+        return true;
+    }
+
+    /** Advances the phase if its deadline has passed. */
+    DueCut takeDueCut(int tickMs, long nowMs) {
+
+        if (nowMs < deadlineMs) {
+            return DueCut.NONE;
+        }
+        switch (phase) {
+            case BEFORE_LAST_CUT -> {
+                startPeriod(deadlineMs + LAST_CUT_LEAD_MS);
+                return DueCut.EXTRA;
+            }
+            case BEFORE_FIRST_CUT -> {
+                hasSkippedTick = false;
+                setPhase(Phase.AWAITING_PLAN, nowMs + tickMs);
+                return DueCut.EXTRA;
+            }
+            case AWAITING_PLAN -> {
+                isNewPeriod = false;
+                setPhase(Phase.REGULAR, Long.MAX_VALUE);
+                return hasSkippedTick ? DueCut.DEFERRED : DueCut.NONE;
+            }
+            default -> {
+                pollLog(nowMs);
+                return DueCut.NONE;
+            }
+        }
+    }
+
+    void handleSealed(Coverage coverage, long nowMs) {
+        isActive = coverage.progress() != sealedProgress;
+        sealedProgress = coverage.progress();
+        sealedWatermark = coverage.watermark();
+        if (phase == Phase.REGULAR || (phase == Phase.AWAITING_PLAN && coverage.total() == 0)) {
+            boolean hasRecords = coverage.watermark() >= coverage.first();
+            isNewPeriod = false;
+            setPhase(
+                    hasRecords ? Phase.REGULAR : Phase.AWAITING_RECORDS,
+                    hasRecords ? Long.MAX_VALUE : nowMs + POLL_INTERVAL_MS);
+        }
+    }
+
+    /** Call when a plan with new limits has arrived. */
+    void handleLimits(long nowMs) {
+        if (phase == Phase.AWAITING_PLAN) {
+            deadlineMs = nowMs;
+        }
+    }
+
+    private void startPeriod(long startMs) {
+        isNewPeriod = true;
+        setPhase(Phase.BEFORE_FIRST_CUT, startMs + FIRST_CUT_DELAY_MS);
+    }
+
+    private void pollLog(long nowMs) {
+        if (phase == Phase.AWAITING_RECORDS) {
+            boolean hasGrown = logWatermark.getAsLong() > sealedWatermark;
+            setPhase(
+                    hasGrown ? Phase.BEFORE_FIRST_CUT : phase,
+                    nowMs + (hasGrown ? FIRST_CUT_DELAY_MS - POLL_INTERVAL_MS : POLL_INTERVAL_MS));
+        }
+    }
+
+    private void setPhase(Phase newPhase, long newDeadlineMs) {
+        phase = newPhase;
+        deadlineMs = newDeadlineMs;
+    }
+}

@@ -1,0 +1,147 @@
+package io.edgetopk.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first seconds of counts, at round trips of 300 ms and at each phase of the tick. Each site has its own popular keys. */
+class StartTest {
+    private static final int K = 5;
+    private static final int KEY_COUNT = 100;
+    private static final long BATCH_INTERVAL_MS = 100;
+    /** The first cut, the report, one round and the commits. */
+    private static final long ONE_ROUND_MS = 500 + 3 * 150 + 150;
+
+    private final TestCluster cluster = new TestCluster(6, new CoordinatorSettings(K, false, 100_000));
+    /** By site, when each watermark that no answer has covered yet was reached. */
+    private final Map<String, TreeMap<Long, Long>> pendingTimesMs = new HashMap<>();
+
+    private long maxDelayMs;
+
+    StartTest() {
+        cluster.checksRestoredReplica = false;
+        cluster.sites.forEach(site -> {
+            site.delayMs = 150;
+            pendingTimesMs.put(site.id, new TreeMap<>());
+            cluster.restart(site);
+        });
+        cluster.runFor(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void firstEventsAreProvedInOneRound(int phaseMs) {
+        cluster.runFor(phaseMs);
+        sendTraffic("default", "", ONE_ROUND_MS + BATCH_INTERVAL_MS);
+
+        assertThat(getAnswer("default").ranking()).hasSize(K);
+        assertThat(cluster.coordinator.getStatistics().rounds()).isOne();
+        sendTraffic("default", "", 8000);
+        assertThat(maxDelayMs).isLessThan(1600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void createdRankingIsProvedInOneRound(int phaseMs) {
+        sendTraffic("default", "", 7000 + phaseMs);
+        createRanking(Map.of("window", "5m"));
+        sendTraffic("default", "", 150 + ONE_ROUND_MS);
+
+        assertThat(getAnswer("new").ranking()).hasSize(K);
+        assertThat(getAnswer("new").sites()).allMatch(site -> site.watermark() >= site.first());
+    }
+
+    /** The keys of the new hour are others, and the old border is far too low for them. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void eventsOnBothSidesOfAnHourAreProvedInTime(int phaseMs) {
+        cluster.leaderEpochOffsetMs = phaseMs;
+        cluster.sites.forEach(site -> site.epochOffsetMs = phaseMs);
+        long hourStartMs = 20_000 - phaseMs;
+        createRanking(Map.of(
+                "window", "hour", "time_zone", ZoneOffset.ofTotalSeconds(-20).getId()));
+        cluster.runFor(2000);
+        sendTraffic("new", "old", hourStartMs - 3000 - cluster.getNowMs());
+        maxDelayMs = 0;
+        sendTraffic("new", "old", hourStartMs - cluster.getNowMs());
+        sendTraffic("new", "", 4000);
+
+        assertThat(getAnswer("new").ranking())
+                .hasSize(K)
+                .noneMatch(key -> key.key().toString().startsWith("old"));
+        assertThat(maxDelayMs).isLessThan(1600);
+    }
+
+    @Test
+    void onlyActiveSiteWaitsForNoTickOfTheOthers() {
+        for (int phaseMs = 0; phaseMs < 1000; phaseMs += 250) {
+            cluster.commit(Commands.deleteRanking("new"));
+            createRanking(Map.of());
+            cluster.runFor(2000 + phaseMs);
+            cluster.sites.get(0).add("a", 3);
+            cluster.runFor(500 + 150 + 400 + 100);
+
+            assertThat(getAnswer("new").ranking()).hasSize(1);
+        }
+    }
+
+    @Test
+    void idleSiteSealsNoCutBetweenTicks() {
+        createRanking(Map.of(
+                "window", "hour", "time_zone", ZoneOffset.ofTotalSeconds(-20).getId()));
+        cluster.runFor(2000);
+        cluster.sites.get(0).add("a", 3);
+        cluster.runFor(3000);
+        cluster.sent.clear();
+        cluster.runFor(20_000);
+
+        assertThat(cluster.sent)
+                .noneMatch(sent -> sent.message() instanceof Message.Report report
+                        && report.rankings().stream().anyMatch(Message.RankingReport::isExtraCut));
+    }
+
+    private void createRanking(Map<String, Object> fields) {
+        Map<String, Object> withK = new HashMap<>(fields);
+        withK.put("k", K);
+        cluster.commit(Commands.putRanking("new", RankingDefinition.fromFields(withK)));
+    }
+
+    private Answer getAnswer(String name) {
+        return cluster.coordinator.getRankings().get(name).answer();
+    }
+
+    /** Adds batches of Zipf traffic for {@code durationMs}, and measures their delays in the ranking {@code name}. */
+    private void sendTraffic(String name, String keyPrefix, long durationMs) {
+        for (long endMs = cluster.getNowMs() + durationMs; cluster.getNowMs() < endMs; cluster.runFor(10)) {
+            if (cluster.getNowMs() % BATCH_INTERVAL_MS < 10) {
+                cluster.sites.forEach(site -> addBatch(site, keyPrefix));
+            }
+            for (Answer.Site site : getAnswer(name).sites()) {
+                TreeMap<Long, Long> timesMs = pendingTimesMs.get(site.id());
+                timesMs.values().forEach(timeMs -> maxDelayMs = Math.max(maxDelayMs, cluster.getNowMs() - timeMs));
+                timesMs.headMap(site.watermark(), true).clear();
+            }
+        }
+    }
+
+    private void addBatch(TestSite site, String keyPrefix) {
+        Random popularity = new Random(31L * site.logId * site.logId);
+        for (int rank = 1; rank <= KEY_COUNT; rank++) {
+            site.add(keyPrefix + "/" + rank, (long)
+                    (1000 / Math.sqrt(rank) * Math.exp(0.6 * popularity.nextGaussian())));
+        }
+        pendingTimesMs.get(site.id).put(site.getWatermark(), cluster.getNowMs());
+    }
+}
