@@ -69,7 +69,7 @@ class StartTest {
     void eventsOnBothSidesOfAnHourAreProvedInTime(int phaseMs) {
         cluster.leaderEpochOffsetMs = phaseMs;
         cluster.sites.forEach(site -> site.epochOffsetMs = phaseMs);
-        long hourStartMs = 20_000 - phaseMs;
+        long hourStartMs = 20_000L - phaseMs;
         createRanking(Map.of(
                 "window", "hour", "time_zone", ZoneOffset.ofTotalSeconds(-20).getId()));
         cluster.runFor(2000);
