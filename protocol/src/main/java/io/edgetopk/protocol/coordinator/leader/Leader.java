@@ -80,6 +80,7 @@ public final class Leader {
     private final PlanDispatcher plans;
 
     private final VersionNotifier versionNotifier = new VersionNotifier();
+    private final FlowController flow = new FlowController();
     private final CountCollector counts = new CountCollector();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
@@ -245,7 +246,10 @@ public final class Leader {
 
     /** Does whatever is due, and may be called at any time. */
     public void runDueWork(long nowMs, Output output) {
-        publishingSinceMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
+        if (publishingSinceMs.isPresent()) {
+            schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
+            flow.handlePublished(nowMs);
+        }
         publishingSinceMs = OptionalLong.empty();
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
@@ -337,6 +341,7 @@ public final class Leader {
 
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
         publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
+        flow.handleCommitted(batch.updates(), batch.proposedAtMs());
         if (!hasCommittedBatch) {
             hasCommittedBatch = true;
             reachability.inherit(state.sites.getAll(), nowMs);
@@ -378,7 +383,7 @@ public final class Leader {
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
         sessions.put(link.siteId(), session);
         renewHolder(session, nowMs);
-        session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+        session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
         plans.startSession(session, nowMs, output);
     }
 
@@ -407,7 +412,7 @@ public final class Leader {
 
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
-            session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+            session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 plans.awaitReports(session, schedule.getCurrentTickMs());
             }
