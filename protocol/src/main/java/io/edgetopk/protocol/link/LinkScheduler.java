@@ -15,14 +15,14 @@ import java.util.Queue;
 import java.util.function.ToIntFunction;
 
 /**
- * Divides one direction of a link among the rankings. A <i>part</i> is one ranking's report or plan. Small parts go at
- * once in the routine {@link Lane}. The others wait for the bulk lane, which sends one part at a time at the rate that is
+ * Divides one direction of a link among the rankings. A <i>part</i> is one ranking's report or plan. Small parts take the routine
+ * {@link Lane}, at once or in bursts at the link's rate. The others wait for the bulk lane, which sends one part at a time at the rate that is
  * left, by fair queueing. So a ranking with many new keys delays only itself.
  *
  * <table>
  *   <caption>States of a ranking</caption>
  *   <tr><th>state<th>its next part<th>next
- *   <tr><td>routine<td>goes at once if it is small<td>queued, with a part that is large or has more keys behind it
+ *   <tr><td>routine<td>is routine if it is small<td>queued, with a part that is large or has more keys behind it
  *   <tr><td>queued<td>joins the queue<td>in flight, when its last part is sent
  *   <tr><td>in flight<td>joins the queue, since a routine frame could overtake the last<td>routine, when the peer has received that; queued
  * </table>
@@ -34,8 +34,10 @@ public final class LinkScheduler<T> {
     /** The part of the link that frames may take. The rest is for packet headers. */
     private static final double LINK_UTILIZATION = 0.85;
 
-    /** The routine parts of one tick or round occupy the link for at most this long. */
+    /** One burst of routine parts occupies the link for this long and one frame. A slow link's queue holds no more. */
     public static final double ROUTINE_SECONDS = 0.15;
+    /** All waiting routine parts occupy the link for at most this long. A tick of 100 rankings takes half of it on 256 kbit/s. */
+    private static final double MAX_ROUTINE_SECONDS = 0.6;
 
     /** A bulk part should occupy the link for this long. Without datagrams, routine frames wait behind one. */
     private static final double BULK_SECONDS = 0.4;
@@ -52,8 +54,8 @@ public final class LinkScheduler<T> {
     /** The second part fills the link during the round trip of the first, and is not blocked by one lost acknowledgement. */
     private static final int MAX_CHANNEL_PARTS = 2;
 
-    /** {@code finishTag} is the bulk lane's virtual time, in bytes, at which a fair share would have sent the part. */
-    private record Waiting<T>(int channel, T part, int byteCount, long finishTag, long number) {}
+    /** The lowest {@code priority} goes first. In the bulk lane it is the virtual time, in bytes, at which a fair share would have sent the part. */
+    private record Waiting<T>(int channel, T part, int byteCount, long priority, long number) {}
 
     /** A ranking that is queued or in flight. */
     private static final class BulkChannel {
@@ -64,8 +66,9 @@ public final class LinkScheduler<T> {
 
     private final double linkBytesPerSecond;
     private final List<Waiting<T>> routineParts = new ArrayList<>();
-    private final Queue<Waiting<T>> bulkParts = new PriorityQueue<>(
-            Comparator.<Waiting<T>>comparingLong(Waiting::finishTag).thenComparingLong(Waiting::number));
+    private final Comparator<Waiting<T>> order =
+            Comparator.<Waiting<T>>comparingLong(Waiting::priority).thenComparingLong(Waiting::number);
+    private final Queue<Waiting<T>> bulkParts = new PriorityQueue<>(order);
     private final Map<Integer, BulkChannel> bulkChannels = new HashMap<>();
 
     private double bytesPerSecond;
@@ -73,6 +76,8 @@ public final class LinkScheduler<T> {
     private long virtualTime;
     private long partCount;
     private double idleAtMs = Double.NEGATIVE_INFINITY;
+    private double routineIdleAtMs = Double.NEGATIVE_INFINITY;
+    private boolean hasPacedParts;
 
     public LinkScheduler(int linkBytesPerSecond) {
         this.linkBytesPerSecond = LINK_UTILIZATION * linkBytesPerSecond;
@@ -94,36 +99,54 @@ public final class LinkScheduler<T> {
     }
 
     /**
-     * Adds a ranking's next part. It has at most one between two calls of {@link #takeRoutineParts}.
+     * Adds a ranking's next part. The parts of one channel are sent in the order of their addition.
      *
-     * @param hasMoreKeys true if another part will follow as soon as the link allows
+     * @param group parts with equal values are sent together if they can be, and smaller values first
+     * @param isBulk true if the part takes the bulk lane whatever its size
      */
-    public void addPart(int channel, T part, int byteCount, boolean hasMoreKeys) {
-        if (hasMoreKeys || byteCount > getRoutineBytes() || bulkChannels.containsKey(channel)) {
-            addBulkPart(channel, part, byteCount);
-        } else {
-            routineParts.add(new Waiting<>(channel, part, byteCount, 0, 0));
+    public void addPart(int channel, int group, T part, int byteCount, boolean isBulk) {
+        // A large part would delay the small ones, on the link and by its losses.
+        long priority = byteCount > MAX_FRAME_BYTES ? (long) byteCount << Integer.SIZE : group;
+        for (Waiting<T> earlier : routineParts) {
+            priority = earlier.channel() == channel ? Math.max(priority, earlier.priority()) : priority;
+        }
+        routineParts.add(new Waiting<>(channel, part, byteCount, priority, partCount++));
+        if (isBulk || byteCount > getMaxRoutinePartBytes() || bulkChannels.containsKey(channel)) {
+            moveToBulkLane(channel);
         }
     }
 
-    /** Returns the parts to send now, in the order of their addition. If they are too many, the largest become bulk. */
-    public List<T> takeRoutineParts() {
-
-        for (long byteCount =
-                        routineParts.stream().mapToLong(Waiting::byteCount).sum();
-                byteCount > getRoutineBytes(); ) {
-            Waiting<T> largest = Collections.max(routineParts, Comparator.comparingInt(Waiting::byteCount));
-            routineParts.removeIf(waiting -> waiting.channel() == largest.channel());
-            addBulkPart(largest.channel(), largest.part(), largest.byteCount());
-            byteCount -= largest.byteCount();
+    /** Returns the routine parts that the link takes now. If they would occupy it for too long, the largest become bulk. */
+    public List<T> takeRoutineParts(long nowMs) {
+        while (routineParts.stream().mapToLong(Waiting::byteCount).sum() > getMaxRoutineBytes()) {
+            moveToBulkLane(Collections.max(routineParts, Comparator.comparingInt(Waiting::byteCount))
+                    .channel());
         }
-        List<T> parts = routineParts.stream().map(Waiting::part).toList();
-        routineParts.clear();
+        routineParts.sort(order);
+        double backlogBytes = Math.max(0, routineIdleAtMs - nowMs) * linkBytesPerSecond / 1000;
+        int takenCount = 0;
+        for (Waiting<T> waiting : routineParts) {
+            backlogBytes += waiting.byteCount();
+            if (backlogBytes > getMaxRoutinePartBytes() && (takenCount > 0 || nowMs < getRoutineDrainedMs())) {
+                break;
+            }
+            takenCount++;
+        }
+        List<Waiting<T>> taken = routineParts.subList(0, takenCount);
+        List<T> parts = taken.stream().map(Waiting::part).toList();
+        taken.clear();
+        hasPacedParts = !routineParts.isEmpty();
         return parts;
+    }
+
+    /** Returns when to call {@link #takeRoutineParts} for the parts that its last call has left, or {@link Long#MAX_VALUE}. */
+    public long getNextRoutineMs() {
+        return hasPacedParts ? getRoutineDrainedMs() : Long.MAX_VALUE;
     }
 
     /** Charges a routine frame to the link. It delays the bulk lane by one part at most, so that the lane never starves. */
     public void recordRoutineFrame(int byteCount, long nowMs) {
+        routineIdleAtMs = Math.max(routineIdleAtMs, (double) nowMs) + 1000.0 * byteCount / linkBytesPerSecond;
         double startMs = Math.max(idleAtMs, (double) nowMs);
         idleAtMs = Math.max(
                 startMs, Math.min(startMs + getDurationMs(byteCount), nowMs + getDurationMs(2 * getPartBytes())));
@@ -178,16 +201,35 @@ public final class LinkScheduler<T> {
                 : getIdleAtMs();
     }
 
-    private void addBulkPart(int channelId, T part, int byteCount) {
+    private void moveToBulkLane(int channelId) {
         BulkChannel channel = bulkChannels.computeIfAbsent(channelId, id -> new BulkChannel());
-        channel.queuedCount++;
-        channel.finishTag = Math.max(channel.finishTag, virtualTime) + byteCount;
-        bulkParts.add(new Waiting<>(channelId, part, byteCount, channel.finishTag, partCount++));
+        for (Waiting<T> waiting : routineParts) {
+            if (waiting.channel() == channelId) {
+                channel.queuedCount++;
+                channel.finishTag = Math.max(channel.finishTag, virtualTime) + waiting.byteCount();
+                bulkParts.add(
+                        new Waiting<>(channelId, waiting.part(), waiting.byteCount(), channel.finishTag, partCount++));
+            }
+        }
+        routineParts.removeIf(waiting -> waiting.channel() == channelId);
     }
 
-    /** Returns how many bytes the routine parts of one tick or round may have together. */
+    /** Returns how many bytes of routine parts go without pacing. */
     public double getRoutineBytes() {
         return Math.min(bytesPerSecond, Math.max(MAX_FRAME_BYTES, ROUTINE_SECONDS * linkBytesPerSecond));
+    }
+
+    private double getMaxRoutinePartBytes() {
+        return Math.min(bytesPerSecond, ROUTINE_SECONDS * linkBytesPerSecond + MAX_FRAME_BYTES);
+    }
+
+    private double getMaxRoutineBytes() {
+        return Math.min(bytesPerSecond, MAX_ROUTINE_SECONDS * linkBytesPerSecond + MAX_FRAME_BYTES);
+    }
+
+    /** Returns when the link will have carried the routine frames. */
+    private long getRoutineDrainedMs() {
+        return (long) routineIdleAtMs;
     }
 
     private double getDurationMs(int byteCount) {

@@ -17,7 +17,9 @@ import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ final class ReportSender {
     private final TickTimeCoder timeCoder;
     private final LinkScheduler<ReportPart> scheduler;
     private final KeyNames names;
+    private final Map<RecordProjection, Integer> projectionGroups = new HashMap<>();
+    /** True from a tick's first frame until its last. */
+    private boolean isSendingTick;
 
     ReportSender(long sessionNumber, long startMs, LinkScheduler<ReportPart> scheduler, KeyNames names) {
         this.sessionNumber = sessionNumber;
@@ -38,12 +43,17 @@ final class ReportSender {
         timeCoder = new TickTimeCoder(startMs);
     }
 
+    /** No live answer waits for the keys of an internal ranking, so they never take the routine lane. */
     void addPart(ReportPart part) {
+        Payload payload = part.result().payload();
         scheduler.addPart(
                 part.source().index,
+                projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
                 part,
-                estimateByteCount(part.result().payload()),
-                part.result().hasWaitingKeys());
+                estimateByteCount(payload),
+                part.result().hasWaitingKeys()
+                        || (part.source().ranking.isInternal()
+                                && !payload.keys().isEmpty()));
     }
 
     /** Sends the routine parts. If {@code isTick}, the first frame announces {@code tick}, even without a part. */
@@ -54,13 +64,16 @@ final class ReportSender {
             @Nullable SiteStatus status,
             long nowMs,
             MessageSender link) {
-        List<ReportPart> parts = sortForSharing(scheduler.takeRoutineParts());
+        List<ReportPart> parts = sortForSharing(scheduler.takeRoutineParts(nowMs));
         List<Group> groups = new ArrayList<>();
         if (!parts.isEmpty()) {
             addGroups(parts, groups);
         }
         // An empty frame reveals the loss of a tick's last large one, and costs less than a second copy.
-        if (isTick && groups.size() != 1) {
+        boolean hasPacedParts = scheduler.getNextRoutineMs() != Long.MAX_VALUE;
+        boolean endsTick = (isTick || isSendingTick) && !hasPacedParts;
+        isSendingTick = (isTick || isSendingTick) && hasPacedParts;
+        if ((isTick && groups.isEmpty()) || (endsTick && groups.size() > (isTick ? 1 : 0))) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
         for (int index = 0; index < groups.size(); index++) {
@@ -68,7 +81,7 @@ final class ReportSender {
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
             // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
-            boolean isLossDetected = (announcesTick && isScheduled) || index < groups.size() - 1;
+            boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
                     link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
         }

@@ -169,7 +169,7 @@ final class Reporter {
     long getNextDeadlineMs() {
         long deadlineMs = Math.min(
                 Math.min(clock.getNextTickMs(), frameDeadlineMs),
-                isTickUnsent ? Long.MAX_VALUE : scheduler.getNextDeadlineMs());
+                isTickUnsent ? Long.MAX_VALUE : Math.min(scheduler.getNextRoutineMs(), scheduler.getNextDeadlineMs()));
         for (RankingReporter ranking : rankings.values()) {
             deadlineMs = Math.min(deadlineMs, Math.min(ranking.getNextDeadlineMs(), ranking.cuts.getNextDeadlineMs()));
         }
@@ -185,8 +185,9 @@ final class Reporter {
         boolean isComplete = rankings.values().stream()
                 .allMatch(ranking ->
                         ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS && nowMs < ranking.getNextDeadlineMs());
-        if (frameDeadlineMs != Long.MAX_VALUE
-                && (isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()))) {
+        boolean isFrameDue = frameDeadlineMs != Long.MAX_VALUE
+                && (isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()));
+        if (isFrameDue || (!isTickUnsent && nowMs >= scheduler.getNextRoutineMs())) {
             Tick tick = Objects.requireNonNull(latestTick);
             sender.sendRoutineParts(
                     tick,

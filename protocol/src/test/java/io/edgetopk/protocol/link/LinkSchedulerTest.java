@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A part is its length in bytes. The bulk lane carries 8,500 bytes a second. */
@@ -16,7 +17,7 @@ class LinkSchedulerTest {
         addPart(2, 8501);
         assertThat(sendBulk(0)).containsExactly(8500);
         addPart(3, 100);
-        assertThat(scheduler.takeRoutineParts()).containsExactly(100);
+        assertThat(scheduler.takeRoutineParts(0)).containsExactly(100);
         assertThat(sendBulk(999)).isEmpty();
         assertThat(sendBulk(1000)).containsExactly(8501);
     }
@@ -24,22 +25,22 @@ class LinkSchedulerTest {
     @Test
     void routineFramesTakeTheirPartOfTheLink() {
         scheduler.recordRoutineFrame(850, 0);
-        addPart(1, 2000);
+        addPart(1, 3000);
         assertThat(scheduler.getNextDeadlineMs()).isEqualTo(100);
     }
 
     @Test
     void rankingStaysInTheBulkLaneUntilItsFramesHaveArrived() {
-        addPart(1, 1700);
+        addPart(1, 2550);
         sendBulk(0);
         addPart(1, 10);
-        assertThat(scheduler.takeRoutineParts()).isEmpty();
-        assertThat(sendBulk(200)).containsExactly(10);
+        assertThat(scheduler.takeRoutineParts(0)).isEmpty();
+        assertThat(sendBulk(300)).containsExactly(10);
         scheduler.handleBulkReceived(1);
         assertThat(scheduler.hasAllBulkArrived()).isFalse();
         scheduler.handleBulkReceived(1);
         addPart(1, 11);
-        assertThat(scheduler.takeRoutineParts()).containsExactly(11);
+        assertThat(scheduler.takeRoutineParts(0)).containsExactly(11);
     }
 
     @Test
@@ -48,15 +49,42 @@ class LinkSchedulerTest {
             addPart(channel, 3400);
         }
         sendBulk(0);
-        addPart(9, 1700);
-        assertThat(sendBulk(400)).containsExactly(1700);
+        addPart(9, 2550);
+        assertThat(sendBulk(400)).containsExactly(2550);
     }
 
     @Test
     void largestPartsBecomeBulkIfTheSmallOnesFillTheirShare() {
-        List.of(900, 200, 700, 300).forEach(byteCount -> addPart(byteCount, byteCount));
-        assertThat(scheduler.takeRoutineParts()).containsExactly(200, 700, 300);
-        assertThat(sendBulk(0)).containsExactly(900);
+        List.of(2200, 200, 2100, 2000, 300).forEach(byteCount -> addPart(byteCount, byteCount));
+        assertThat(scheduler.takeRoutineParts(0)).containsExactly(200, 300);
+        assertThat(sendBulk(0)).containsExactly(2200);
+    }
+
+    @Test
+    void routinePartsBeyondOneBurstFollowAtTheLinksRate() {
+        IntStream.range(0, 60).forEach(channel -> addPart(channel, 85));
+        assertThat(scheduler.takeRoutineParts(0)).hasSize(27);
+        scheduler.recordRoutineFrame(27 * 85, 0);
+        assertThat(scheduler.getNextRoutineMs()).isEqualTo(270);
+
+        assertThat(scheduler.takeRoutineParts(270)).hasSize(27);
+        scheduler.recordRoutineFrame(27 * 85, 270);
+        assertThat(scheduler.takeRoutineParts(540)).hasSize(6);
+        assertThat(scheduler.getNextRoutineMs()).isEqualTo(Long.MAX_VALUE);
+        assertThat(sendBulk(60_000)).isEmpty();
+    }
+
+    @Test
+    void partsOfOneRankingKeepTheirOrderInBothLanes() {
+        addPart(1, 2000);
+        addPart(1, 10);
+        addPart(2, 20);
+        assertThat(scheduler.takeRoutineParts(0)).containsExactly(20, 2000, 10);
+
+        addPart(1, 10);
+        addPart(1, 3000);
+        assertThat(scheduler.takeRoutineParts(0)).isEmpty();
+        assertThat(sendBulk(0)).containsExactly(10);
     }
 
     @Test
@@ -78,7 +106,7 @@ class LinkSchedulerTest {
     }
 
     private void addPart(int channel, int byteCount) {
-        scheduler.addPart(channel, byteCount, byteCount, false);
+        scheduler.addPart(channel, 0, byteCount, byteCount, false);
     }
 
     private List<Integer> sendBulk(long nowMs) {

@@ -213,7 +213,8 @@ final class PlanDispatcher {
         rankings.values().removeIf(ranking -> registry.find(ranking.state.id) == null);
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
-                    entry.id(), id -> new RankingLeader(registry.get(id), new RankingPlanner(registry, entry)));
+                    entry.id(),
+                    id -> new RankingLeader(registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry)));
         }
     }
 
@@ -225,7 +226,7 @@ final class PlanDispatcher {
             return;
         }
         WireAccounting.selectRanking(ranking.state.id);
-        session.addPlan(ranking.state.id, plans.createReportRequest());
+        session.addPlan(ranking, plans.createReportRequest());
         if (canReport(ranking, session)) {
             ranking.extendRound(List.of(session.getSiteId()), nowMs + ReachabilityMonitor.TIMEOUT_MS);
         }
@@ -241,7 +242,7 @@ final class PlanDispatcher {
             ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
         }
         PlanStream plans = session.getPlanStream(ranking.state.id);
-        session.addPlan(ranking.state.id, plans.createFirstPlan(ranking.planner.getFirstDecision(isUrgent)));
+        session.addPlan(ranking, plans.createFirstPlan(ranking.planner.getFirstDecision(isUrgent)));
     }
 
     private void runDuePlanners(Collection<Session> sessions, long nowMs, Output output) {
@@ -291,7 +292,7 @@ final class PlanDispatcher {
     }
 
     private void addPlans(PlannerRun run, long nowMs) {
-        run.plans.forEach((session, plan) -> session.addPlan(run.ranking.state.id, plan));
+        run.plans.forEach((session, plan) -> session.addPlan(run.ranking, plan));
         WireAccounting.getListener().addPlans(run.ranking.state.id, run.decision.isUrgent(), run.plans.size());
         if (!run.plans.isEmpty() && run.decision.isUrgent()) {
             run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));

@@ -38,13 +38,19 @@ final class PlanSender {
         scheduler = new LinkScheduler<>(link.hello().linkBytesPerSecond());
     }
 
-    void addPlan(int rankingIndex, int rankingId, Payload plan) {
+    /** No live answer waits for the keys of a ranking that {@code isInternal}, so they never take the routine lane. */
+    void addPlan(int rankingIndex, int rankingId, boolean isInternal, Payload plan) {
         Part part = new Part(
                 rankingIndex,
                 rankingId,
                 plan,
                 plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
-        scheduler.addPart(rankingIndex, part, part.byteCount(), /* hasMoreKeys= */ false);
+        scheduler.addPart(
+                rankingIndex,
+                PlanCodec.isUrgent(plan) ? 0 : 1,
+                part,
+                part.byteCount(),
+                isInternal && !plan.keys().isEmpty());
     }
 
     /** Returns false if earlier queries have used their share of the link, or if this one could not arrive in time. */
@@ -64,13 +70,13 @@ final class PlanSender {
     }
 
     long getNextDeadlineMs() {
-        return scheduler.getNextDeadlineMs();
+        return Math.min(scheduler.getNextRoutineMs(), scheduler.getNextDeadlineMs());
     }
 
-    /** Sends the routine plans, in frames that each fit a datagram, and the bulk plans that are due. */
+    /** Sends the plans that are due, the routine ones in frames that each fit a datagram. */
     void sendDuePlans(long nowMs, Output output) {
         List<Part> frame = new ArrayList<>();
-        for (Part part : scheduler.takeRoutineParts()) {
+        for (Part part : scheduler.takeRoutineParts(nowMs)) {
             int frameBytes = frame.stream().mapToInt(Part::byteCount).sum();
             if (!frame.isEmpty() && frameBytes + part.byteCount() > LinkScheduler.MAX_FRAME_BYTES) {
                 sendRoutineFrame(frame, nowMs, output);

@@ -22,6 +22,7 @@ final class RankingLeader {
     private static final long MAX_EXTRA_CUT_QUEUE_MS = 1500;
 
     final RankingState state;
+    final boolean isInternal;
     final RankingPlanner planner;
 
     /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
@@ -45,7 +46,8 @@ final class RankingLeader {
     /** True if the state has changed since the planner last ran. */
     private boolean hasChanged;
 
-    RankingLeader(RankingState state, RankingPlanner planner) {
+    RankingLeader(RankingState state, boolean isInternal, RankingPlanner planner) {
+        this.isInternal = isInternal;
         this.state = state;
         this.planner = planner;
     }

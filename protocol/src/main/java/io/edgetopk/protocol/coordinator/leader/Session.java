@@ -270,8 +270,8 @@ final class Session {
     }
 
     /** Adds a plan that the ranking's {@link PlanStream} has created to the next frame. */
-    void addPlan(int rankingId, Payload plan) {
-        planSender.addPlan(getChannel(rankingId).index, rankingId, plan);
+    void addPlan(RankingLeader ranking, Payload plan) {
+        planSender.addPlan(getChannel(ranking.state.id).index, ranking.state.id, ranking.isInternal, plan);
     }
 
     private NextCertificate createNextCertificate(RankingReport report, long tickTimeMs) {

@@ -35,7 +35,8 @@ final class PlanSenderTest {
                 Set.of(),
                 0);
         var sender = new PlanSender(new SiteLink(1, "s1", hello), 1, new KeyNames(UnaryOperator.identity()));
-        sender.addPlan(0, 0, new Payload(new byte[LinkScheduler.MAX_FRAME_BYTES + 1], List.of()));
+        sender.addPlan(
+                0, 0, /* isInternal= */ false, new Payload(new byte[LinkScheduler.MAX_FRAME_BYTES + 1], List.of()));
         Output output = Output.create();
         sender.sendDuePlans(0, output);
         assertThat(output.sends()).hasSize(1);
