@@ -92,6 +92,7 @@ final class WanBenchmarkTest {
     @Test
     void rankingByBytesThatALostSiteBlocksHasNoRoundInEachTick() {
         Scenario scenario = createScenario("six-lost-1");
+        scenario.lostSiteCount = 4;
         scenario.rankings.removeIf(ranking -> !ranking.name().equals("heavy"));
         RunResult result = run(scenario);
         assertThat(result.rankings().get(0).blockedShare()).isGreaterThan(0.2);
