@@ -58,6 +58,9 @@ public final class Planner {
     /** Reports within this time of a forecast are late ones of its tick. They need no new one unless they end the proof. */
     private static final long LATE_REPORT_INTERVAL_MS = 500;
 
+    /** Slack is divided anew for another ranking's message once it has lasted this part of its horizon. Among many rankings some has one in every tick. */
+    private static final double MIN_REFRESH_AGE = 0.3;
+
     /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
     private static final double MAX_PAYBACK_TICKS = 100;
 
@@ -102,6 +105,7 @@ public final class Planner {
     private List<PlannerInput.Counts> previousCounts = List.of();
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
+    private long refreshAtMs = Long.MIN_VALUE;
 
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;
@@ -197,7 +201,7 @@ public final class Planner {
      */
     public Targets refreshTargets() {
         Outlook outlook = unchangedOutlook;
-        if (outlook != null && !watchListFull) {
+        if (outlook != null && !watchListFull && outlook.input().nowMs() >= refreshAtMs) {
             Limits limits = targets.limits().withPrecision(choosePrecisionBits(outlook.input()));
             reviewedAtMs = outlook.input().nowMs();
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
@@ -240,6 +244,7 @@ public final class Planner {
         PlannerInput input = outlook.input();
         Map<Key, Trend> trends = outlook.trends();
         unchangedOutlook = null;
+        refreshAtMs = input.nowMs() + (long) (MIN_REFRESH_AGE * allocation.horizonTicks() * input.tickMs());
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
             Limits lowered = borderPolicy.lowerBorder(input, limits);
             targets = new Targets(
