@@ -18,6 +18,17 @@ public record Plan(boolean urgent, @Nullable Limits limits, List<Key> newKeys, L
     /** A rule for one key. The rule's predecessor is a reference too. */
     public record Assignment(int reference, Rule rule) {}
 
+    /** Returns the plan that neither changes the limits nor releases a key. */
+    public Plan retainWatchRules() {
+        return new Plan(
+                urgent,
+                null,
+                newKeys,
+                assignments.stream()
+                        .filter(assignment -> assignment.rule().guard() != SlackLevel.LOCAL)
+                        .toList());
+    }
+
     public boolean isEmpty() {
         return limits == null && assignments.isEmpty();
     }

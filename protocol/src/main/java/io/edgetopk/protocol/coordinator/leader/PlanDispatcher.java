@@ -15,8 +15,8 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,14 +27,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
-    /** One run of a ranking's planner, on any thread, with the plans that it has for the sites. */
+    /** One run of a ranking's planner, on any thread. */
     private static final class PlannerRun {
         final RankingLeader ranking;
-        final Map<Session, Payload> plans = new LinkedHashMap<>();
         RankingPlanner.Decision decision;
 
         PlannerRun(RankingLeader ranking) {
@@ -42,21 +40,42 @@ final class PlanDispatcher {
             decision = ranking.planner.getFirstDecision(false);
         }
 
-        /** {@code runner} takes one task for each session, since their plan streams share no mutable state. */
-        void createPlans(Collection<Session> sessions, boolean sharesMessage, ParallelRunner runner) {
-            WireAccounting.selectRanking(ranking.state.id);
-            decision = sharesMessage ? ranking.planner.refresh(decision) : decision;
-            List<Session> receivers = sessions.stream()
-                    .filter(session -> session.hasRanking(ranking.state.id))
-                    .toList();
-            List<Optional<Payload>> created = new ArrayList<>(Collections.nCopies(receivers.size(), Optional.empty()));
-            runner.runAll(IntStream.range(0, receivers.size())
-                    .<Runnable>mapToObj(index -> () -> created.set(
-                            index,
-                            receivers.get(index).getPlanStream(ranking.state.id).createPlan(decision)))
-                    .toList());
-            IntStream.range(0, receivers.size())
-                    .forEach(index -> created.get(index).ifPresent(plan -> plans.put(receivers.get(index), plan)));
+        boolean mayHavePlans() {
+            return decision.isChanged() || decision.isUrgent() || ranking.hasIncompletePlans;
+        }
+    }
+
+    /** One site's plans for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
+    private static final class SitePlans implements Runnable {
+        final Session session;
+        final Output output = Output.create();
+        /** By index in {@link #runs}: the rankings that have a plan, and those whose targets the site still lacks in part. */
+        final BitSet planned = new BitSet();
+
+        final BitSet incomplete = new BitSet();
+        private final List<PlannerRun> runs;
+        private final long nowMs;
+
+        SitePlans(Session session, List<PlannerRun> runs, long nowMs) {
+            this.session = session;
+            this.runs = runs;
+            this.nowMs = nowMs;
+        }
+
+        @Override
+        public void run() {
+            for (int index = 0; index < runs.size(); index++) {
+                RankingLeader ranking = runs.get(index).ranking;
+                if (session.hasRanking(ranking.state.id)) {
+                    WireAccounting.selectRanking(ranking.state.id);
+                    PlanStream stream = session.getPlanStream(ranking.state.id);
+                    Optional<Payload> plan = stream.createPlan(runs.get(index).decision);
+                    plan.ifPresent(payload -> session.addPlan(ranking, payload));
+                    planned.set(index, plan.isPresent());
+                    incomplete.set(index, stream.isIncomplete());
+                }
+            }
+            session.getPlanSender().sendDuePlans(nowMs, output);
         }
     }
 
@@ -70,7 +89,7 @@ final class PlanDispatcher {
 
     private final Set<Integer> dueRankingIds = new HashSet<>();
 
-    /** The sessions with bulk plans that are waiting for their links, and when the first is due. */
+    /** The sessions with plans that are waiting for their links, and when the first is due. */
     private final Set<Session> sendingSessions = new LinkedHashSet<>();
 
     private long nextSendMs = Long.MAX_VALUE;
@@ -136,7 +155,7 @@ final class PlanDispatcher {
     void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
-        boolean changesAll = updates.isEmpty();
+        boolean changesAll = false;
         for (Update update : updates) {
             if (update instanceof Certify certify) {
                 Session session = sessions.get(certify.siteId());
@@ -154,9 +173,7 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             RankingLeader ranking = getRanking(entry.id());
             if (changesAll || certifiedIds.contains(entry.id())) {
-                if (changesAll) {
-                    sessions.values().forEach(session -> session.handleCommitted(ranking.state));
-                }
+
                 ranking.markChanged();
             }
             ranking.planner.handleCommitted(nowMs);
@@ -169,7 +186,7 @@ final class PlanDispatcher {
 
     /**
      * Sends the plans that ask for the first report of a new session. A new leader keeps the rules of its predecessor
-     * until it has those reports, because planning for all sites would delay its first answer (journal/failover-time.md).
+     * until its first proof, apart from the unproved keys, because planning for all sites would delay its first answer (journal/failover-time.md).
      */
     void startSession(Session session, long nowMs, Output output) {
         for (RankingLeader ranking : rankings.values()) {
@@ -202,6 +219,10 @@ final class PlanDispatcher {
 
     void sendDuePlans(Session session, long nowMs, Output output) {
         session.getPlanSender().sendDuePlans(nowMs, output);
+        scheduleWaitingPlans(session);
+    }
+
+    private void scheduleWaitingPlans(Session session) {
         long deadlineMs = session.getPlanSender().getNextDeadlineMs();
         if (deadlineMs != Long.MAX_VALUE) {
             sendingSessions.add(session);
@@ -226,7 +247,8 @@ final class PlanDispatcher {
             return;
         }
         WireAccounting.selectRanking(ranking.state.id);
-        session.addPlan(ranking, plans.createReportRequest());
+        session.addPlan(ranking, plans.createReportRequest(ranking.planner.findInheritedRound(nowMs)));
+        ranking.hasIncompletePlans = true;
         if (canReport(ranking, session)) {
             ranking.extendRound(List.of(session.getSiteId()), nowMs + ReachabilityMonitor.TIMEOUT_MS);
         }
@@ -243,6 +265,7 @@ final class PlanDispatcher {
         }
         PlanStream plans = session.getPlanStream(ranking.state.id);
         session.addPlan(ranking, plans.createFirstPlan(ranking.planner.getFirstDecision(isUrgent)));
+        ranking.hasIncompletePlans |= plans.isIncomplete();
     }
 
     private void runDuePlanners(Collection<Session> sessions, long nowMs, Output output) {
@@ -258,19 +281,47 @@ final class PlanDispatcher {
                 runs.add(run);
                 updates.add(() -> {
                     WireAccounting.selectRanking(entry.id());
-                    run.decision = run.ranking.planner.update(
-                            registry.getSettings(entry), sharedKeys, schedule.getTickMs(), nowMs);
+                    RankingPlanner planner = run.ranking.planner;
+                    run.decision = planner.findInheritedRound(nowMs)
+                            .orElseGet(() -> planner.update(
+                                    registry.getSettings(entry), sharedKeys, schedule.getTickMs(), nowMs));
                 });
             }
         }
         dueRankingIds.clear();
         runner.runAll(updates);
-        boolean sharesMessage = runs.stream().anyMatch(run -> run.decision.isChanged());
-        runner.runAll(runs.stream()
-                .<Runnable>map(run -> () -> run.createPlans(sessions, sharesMessage, runner))
-                .toList());
-        runs.forEach(run -> addPlans(run, nowMs));
-        sessions.forEach(session -> sendDuePlans(session, nowMs, output));
+        if (runs.stream().anyMatch(run -> run.decision.isChanged())) {
+            runner.runAll(runs.stream()
+                    .<Runnable>map(run -> () -> run.decision = run.ranking.planner.refresh(run.decision))
+                    .toList());
+        }
+        sendPlans(runs.stream().filter(PlannerRun::mayHavePlans).toList(), sessions, nowMs, output);
+    }
+
+    private void sendPlans(List<PlannerRun> runs, Collection<Session> sessions, long nowMs, Output output) {
+        if (runs.isEmpty()) {
+            return;
+        }
+        List<SitePlans> sites = sessions.stream()
+                .map(session -> new SitePlans(session, runs, nowMs))
+                .toList();
+        runner.runAll(List.copyOf(sites));
+        for (SitePlans site : sites) {
+            output.addAll(site.output);
+            scheduleWaitingPlans(site.session);
+        }
+        for (int index = 0; index < runs.size(); index++) {
+            List<Session> receivers = new ArrayList<>();
+            boolean isIncomplete = false;
+            for (SitePlans site : sites) {
+                isIncomplete |= site.incomplete.get(index);
+                if (site.planned.get(index)) {
+                    receivers.add(site.session);
+                }
+            }
+            runs.get(index).ranking.hasIncompletePlans = isIncomplete;
+            recordPlans(runs.get(index), receivers, nowMs);
+        }
     }
 
     /**
@@ -291,14 +342,13 @@ final class PlanDispatcher {
         return window instanceof Window.Sliding sliding ? sliding.durationMs() : Long.MAX_VALUE;
     }
 
-    private void addPlans(PlannerRun run, long nowMs) {
-        run.plans.forEach((session, plan) -> session.addPlan(run.ranking, plan));
-        WireAccounting.getListener().addPlans(run.ranking.state.id, run.decision.isUrgent(), run.plans.size());
-        if (!run.plans.isEmpty() && run.decision.isUrgent()) {
-            run.plans.keySet().forEach(session -> awaitReport(run.ranking, session, nowMs));
+    private void recordPlans(PlannerRun run, List<Session> receivers, long nowMs) {
+        WireAccounting.getListener().addPlans(run.ranking.state.id, run.decision.isUrgent(), receivers.size());
+        if (!receivers.isEmpty() && run.decision.isUrgent()) {
+            receivers.forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            startRound(run.ranking, run.plans.keySet(), nowMs);
-        } else if (!run.plans.isEmpty()) {
+            startRound(run.ranking, receivers, nowMs);
+        } else if (!receivers.isEmpty()) {
             planCount++;
         }
     }

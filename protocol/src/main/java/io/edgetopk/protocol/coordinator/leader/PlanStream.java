@@ -50,6 +50,11 @@ final class PlanStream {
         committed = base;
     }
 
+    /** Returns true if the site has yet to be sent a part of the latest targets. */
+    boolean isIncomplete() {
+        return planIncomplete;
+    }
+
     boolean hasUnansweredUrgentPlan() {
         return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
                 .anyMatch(PlanCodec::isUrgent);
@@ -86,10 +91,11 @@ final class PlanStream {
         return committed.planEpoch() > 0 && committed.limits().capacity() <= maxCapacity;
     }
 
-    /** Returns the encoded plan that starts the ranking with its inherited rules. The next plan has the targets. */
-    Payload createReportRequest() {
+    /** Returns the encoded plan that starts the ranking with its inherited rules, and those of {@code round}. A later plan has the targets. */
+    Payload createReportRequest(Optional<RankingPlanner.Decision> round) {
         planIncomplete = true;
-        return addPlan(new Plan(/* urgent= */ true, null, List.of(), List.of()));
+        return addPlan(
+                round.map(this::computePlan).orElseGet(() -> new Plan(/* urgent= */ true, null, List.of(), List.of())));
     }
 
     /** Returns the encoded plan with what the site lacks of the decision's targets, if that is anything. */
@@ -97,7 +103,8 @@ final class PlanStream {
         if (!decision.isChanged() && !decision.isUrgent() && !planIncomplete) {
             return Optional.empty();
         }
-        if (unadoptedPlans.size() >= MAX_UNADOPTED_PLANS || (planIncomplete && !unadoptedPlans.isEmpty())) {
+        if (unadoptedPlans.size() >= MAX_UNADOPTED_PLANS
+                || (planIncomplete && !unadoptedPlans.isEmpty() && !decision.isAdditive())) {
             planIncomplete = true;
             return Optional.empty();
         }
@@ -127,8 +134,8 @@ final class PlanStream {
     private Plan computePlan(RankingPlanner.Decision decision) {
         PlanBuilder.Delta delta = decision.builder()
                 .computeDelta(createDraft(), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
-        planIncomplete = !delta.complete();
-        return delta.plan();
+        planIncomplete = !delta.complete() || decision.isAdditive();
+        return decision.isAdditive() ? delta.plan().retainWatchRules() : delta.plan();
     }
 
     private Payload addPlan(Plan plan) {

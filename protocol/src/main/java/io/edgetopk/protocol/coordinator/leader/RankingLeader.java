@@ -25,6 +25,9 @@ final class RankingLeader {
     final boolean isInternal;
     final RankingPlanner planner;
 
+    /** False if every session has been sent the planner's targets, so that unchanged targets need no visit to them. */
+    boolean hasIncompletePlans;
+
     /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
     private final Set<String> awaitedSites = new HashSet<>();
 

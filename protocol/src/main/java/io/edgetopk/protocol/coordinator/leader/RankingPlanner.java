@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator.leader;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -17,8 +18,12 @@ import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
 final class RankingPlanner {
@@ -28,11 +33,19 @@ final class RankingPlanner {
      * @param isChanged false if the targets are those of the previous decision
      * @param isUrgent true if the sites that lack them must report again at once
      * @param unprovedKeys if there are any, a site that is exact for all of them need not
+     * @param isAdditive true if the sites keep their limits, and their rules for all other keys
      */
-    record Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {}
+    record Decision(
+            PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys, boolean isAdditive) {
+        Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {
+            this(builder, isChanged, isUrgent, unprovedKeys, false);
+        }
+    }
 
     /** Beyond k, at most this many keys stay active for the ranking over the reachable sites: about 15 kB a site. */
     private static final int MAX_ACTIVE_KEYS = 1000;
+    /** With more unproved keys than k and these, the inherited rules do not suit the counts. */
+    private static final int MAX_INHERITED_EXTRA_KEYS = 10;
 
     private final RankingRegistry registry;
     private final RankingState ranking;
@@ -46,6 +59,8 @@ final class RankingPlanner {
     private long provedAtMs = Long.MIN_VALUE;
 
     private boolean hasTargets;
+    private @Nullable Decision inheritedRound;
+    private long inheritedUntilMs = Long.MAX_VALUE;
 
     RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry) {
         this.registry = registry;
@@ -61,6 +76,47 @@ final class RankingPlanner {
     /** Returns the decision with which a session starts the ranking. */
     Decision getFirstDecision(boolean isUrgent) {
         return new Decision(builder, true, isUrgent, Set.of());
+    }
+
+    /**
+     * Returns a new leader's round for the unproved keys alone, if the rules that the sites have inherited serve for all others.
+     * Full targets take time to compute and a plan of kilobytes, so they follow the first proof, or its deadline.
+     */
+    Optional<Decision> findInheritedRound(long nowMs) {
+        if (hasTargets || nowMs >= inheritedUntilMs) {
+            return Optional.empty();
+        }
+        RankingScope scope = ranking.getReachableScope();
+        Set<Key> keys = scope.result().unprovedKeys();
+        if (inheritedRound == null || !inheritedRound.unprovedKeys().equals(keys)) {
+            inheritedRound = createInheritedRound(scope);
+        }
+        if (inheritedRound != null) {
+            inheritedUntilMs = Math.min(inheritedUntilMs, nowMs + Publication.MAX_FRESH_AGE_MS);
+        }
+        return Optional.ofNullable(inheritedRound);
+    }
+
+    private @Nullable Decision createInheritedRound(RankingScope scope) {
+        Set<Key> keys = scope.result().unprovedKeys();
+        if (keys.isEmpty() || keys.size() > scope.result().k() + MAX_INHERITED_EXTRA_KEYS) {
+            return null;
+        }
+        // A key can take an entry by its locator, and another by its name.
+        int addedUnits = 2 * keys.stream().mapToInt(Limits::getCapacityUnits).sum();
+        boolean haveRules = scope.sites().stream()
+                .map(RankedSite::getCertificate)
+                .allMatch(certificate -> certificate.limits().borderShare() > 0
+                        && certificate.limits().capacity() <= scope.siteCapacity()
+                        && !certificate.isAtCapacity(certificate.limits().capacity() - addedUnits));
+        if (!haveRules) {
+            return null;
+        }
+        Map<Key, Targets.Target> watchList = new LinkedHashMap<>();
+        keys.forEach(key -> watchList.put(key, new Targets.Target(SlackLevel.EXACT, null, 0)));
+        Limits limits = scope.sites().get(0).getCertificate().limits();
+        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of()));
+        return new Decision(roundBuilder, /* isChanged= */ false, /* isUrgent= */ true, keys, /* isAdditive= */ true);
     }
 
     /**
