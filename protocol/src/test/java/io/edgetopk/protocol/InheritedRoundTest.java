@@ -43,7 +43,9 @@ class InheritedRoundTest {
         }
 
         assertThat(cluster.sent)
-                .filteredOn(sent -> sent.message() instanceof Message.PlanUpdate)
+                .filteredOn(
+                        sent -> sent.message() instanceof Message.PlanUpdate && sent.timeMs() < cluster.getNowMs() - 1)
+                .as("the plans before the proof")
                 .hasSize(cluster.sites.size());
         assertThat(listEntries())
                 .filteredOn(entry -> entry.guard() != SlackLevel.EXACT)
@@ -57,6 +59,7 @@ class InheritedRoundTest {
         return List.copyOf(cluster.coordinator
                 .getCertificate("default", "s1")
                 .orElseThrow()
+                .copy()
                 .entries());
     }
 }

@@ -21,8 +21,10 @@ import io.edgetopk.protocol.ranking.Window;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
@@ -182,13 +184,19 @@ final class RankingPlanner {
         if (!ignoresOffsets) {
             return result;
         }
-        return verifyWithoutOffsets(scope.sites(), settings);
+        return ranking.getVerifier().estimateWithoutOffsets(settings.k(), settings.exactCounts());
     }
 
-    private VerificationResult verifyWithoutOffsets(List<RankedSite> sites, CoordinatorSettings settings) {
+    /** The ranking's own verifier belongs to the replicated state, so other sets of sites get another. A period has no dormant keys. */
+    private Verifier createVerifier(List<RankedSite> sites) {
         Verifier verifier = new Verifier(new DormantKeys(), ranking.getLocators());
-        verifier.replaceAll(RankingState.getCertificates(sites));
-        return verifier.verify(settings.k(), settings.exactCounts());
+        sites.forEach(site ->
+                verifier.putCertificate(site.getId(), site.getCertificate().copy()));
+        Map<Boolean, List<String>> ids = sites.stream()
+                .collect(Collectors.partitioningBy(
+                        RankedSite::isReachable, Collectors.mapping(RankedSite::getId, Collectors.toList())));
+        verifier.selectSites(Objects.requireNonNull(ids.get(true)), Objects.requireNonNull(ids.get(false)));
+        return verifier;
     }
 
     /**
@@ -234,10 +242,9 @@ final class RankingPlanner {
         VerificationResult result = all.result();
         VerificationResult reachableResult = getReachableResult(settings);
         if (sites.size() < all.sites().size()) {
-            List<RankedSite> reachable =
-                    sites.stream().filter(RankedSite::isReachable).toList();
-            result = verifyWithoutOffsets(sites, settings);
-            reachableResult = reachable.size() == sites.size() ? result : verifyWithoutOffsets(reachable, settings);
+            Verifier verifier = createVerifier(sites);
+            result = verifier.verify(settings.k(), settings.exactCounts());
+            reachableResult = verifier.verifyReachable(settings.k(), settings.exactCounts());
         }
         return new PlannerInput(
                 sites.stream()

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.Locators;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
@@ -20,9 +22,11 @@ public final class SnapshotCodec {
 
     /** Encodes the mutable state now. The result adds the certificates, and returns consecutive chunks. */
     public static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
+        state.rowPool.trim();
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
         header.writeLong(state.getClusterId());
+        header.writeUnsigned(state.rankings.getLocators().getBitCount());
         header.writeUnsigned(state.term);
         header.writeLong(state.monotonicMs);
         header.writeUnsigned(state.batchNumber);
@@ -59,7 +63,7 @@ public final class SnapshotCodec {
         BitReader reader = new BitReader(bytes);
         ReplicatedState state = new ReplicatedState();
         reader.readInt("snapshot format version", FormatVersion.LATEST, FormatVersion.LATEST);
-        state.setClusterId(reader.readLong());
+        state.setClusterId(reader.readLong(), reader.readInt("locatorBits", 1, Locators.MAX_BIT_COUNT));
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
         state.batchNumber = reader.readUnsigned();
@@ -77,7 +81,7 @@ public final class SnapshotCodec {
         }
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
-            readRanking(reader, ranking, state.sites.getAll());
+            readRanking(reader, ranking, state.sites.getAll(), state.rowPool);
             ranking.finishRestore(state.rankings.getSettings(entry));
         }
         reader.skipToByteBoundary();
@@ -86,7 +90,8 @@ public final class SnapshotCodec {
         return state;
     }
 
-    private static void readRanking(BitReader reader, RankingState ranking, Collection<SiteRecord> sites) {
+    private static void readRanking(
+            BitReader reader, RankingState ranking, Collection<SiteRecord> sites, RowPool pool) {
         reader.skipToByteBoundary();
         ranking.needsVerification = reader.readBoolean();
         ranking.entryShare = reader.readInt("entryShare");
@@ -100,7 +105,7 @@ public final class SnapshotCodec {
                 .values()
                 .forEach(site -> site.retiredAtMs = reader.readBoolean() ? reader.readLong() : RankedSite.NOT_RETIRED);
         ranking.lateAdoptions.read(reader);
-        RankingSnapshotCodec.readRanking(reader, ranking);
+        RankingSnapshotCodec.readRanking(reader, ranking, pool);
     }
 
     private static void writeSite(BitWriter writer, SiteRecord site) {
