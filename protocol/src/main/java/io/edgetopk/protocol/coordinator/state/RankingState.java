@@ -8,10 +8,11 @@ import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
-import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -30,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -79,7 +81,7 @@ public final class RankingState {
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
     private @Nullable Verifier cachedVerifier;
 
-    private final SiteTable table = new SiteTable(this);
+    private final SiteTable table;
 
     /** The sums over the sites' certificates. */
     private long entryCount;
@@ -87,8 +89,8 @@ public final class RankingState {
     private long capacityUnits;
 
     private int watchedKeyCount;
-    private RankingScope allScope = RankingScope.EMPTY;
-    private RankingScope reachableScope = allScope;
+    private RankingScope allScope;
+    private RankingScope reachableScope;
 
     public Locators getLocators() {
         return locators;
@@ -108,6 +110,9 @@ public final class RankingState {
         id = entry.id();
         this.entry = entry;
         lateAdoptions = new LateAdoptions(entry.absentWatermarks());
+        table = new SiteTable(this);
+        allScope = RankingScope.createEmpty(table);
+        reachableScope = allScope;
     }
 
     public DormantKeys getDormantKeys() {
@@ -211,7 +216,7 @@ public final class RankingState {
         getVerifier().putCertificate(site.getId(), next);
         site.certificate.releaseEntries();
         site.certificate = next;
-        markChanged(site);
+        table.markReported(site);
     }
 
     private RankedSite addSite(SiteRecord site) {
@@ -443,6 +448,21 @@ public final class RankingState {
         needsVerification = true;
     }
 
+    /** Returns what writes the present answers to a snapshot, later and on any thread. */
+    Consumer<BitWriter> captureAnswers() {
+        return PublicationCodec.captureSnapshot(publication)
+                .andThen(PublicationCodec.captureSnapshot(reachablePublication))
+                .andThen(PublicationCodec.captureSnapshot(prefixPublication))
+                .andThen(currentView.captureSnapshot());
+    }
+
+    void readAnswers(BitReader reader) {
+        PublicationCodec.readSnapshot(reader, publication);
+        PublicationCodec.readSnapshot(reader, reachablePublication);
+        PublicationCodec.readSnapshot(reader, prefixPublication);
+        currentView.readSnapshot(reader);
+    }
+
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
@@ -459,24 +479,19 @@ public final class RankingState {
         if (changed) {
             removeOffsetsOfMergedSites();
             verifyScopes(context.settings());
-            Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
+
             if (context.mayPublish() && context.isRosterComplete()) {
-                publication.acceptIfProved(allScope, positions, context);
-                prefixPublication.acceptIfProved(allScope, positions, context);
+                publication.acceptIfProved(allScope, context);
+                prefixPublication.acceptIfProved(allScope, context);
             }
             if (context.mayPublish()) {
-                boolean areAllReachable =
-                        reachableScope.sites().size() == allScope.sites().size();
-                reachablePublication.acceptIfProved(
-                        reachableScope,
-                        areAllReachable ? positions : Publication.capturePositions(reachableScope),
-                        context);
+                reachablePublication.acceptIfProved(reachableScope, context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
-            publication.refresh(sites.values(), allScope, context);
-            prefixPublication.refresh(sites.values(), allScope, context);
-            reachablePublication.refresh(sites.values(), reachableScope, context);
+            publication.refresh(getTable(), allScope, context);
+            prefixPublication.refresh(getTable(), allScope, context);
+            reachablePublication.refresh(getTable(), reachableScope, context);
         }
         currentView.update(context.minVersion());
     }
@@ -486,26 +501,21 @@ public final class RankingState {
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
         MergedSites merged = findMergedSites();
         BitSet countedRows = table.selectCountedRows(merged);
-        List<RankedSite> counted = table.listSites(countedRows);
-        List<RankedSite> reachable = table.listSites(table.selectReachableRows(countedRows));
-        watchedKeyCount = reachable.isEmpty()
-                ? 0
-                : (int) reachable.get(0).certificate.entries().stream()
-                        .filter(Entry::isWatched)
-                        .count();
+        BitSet reachableRows = table.selectReachableRows(countedRows);
         Verifier verifier = getVerifier();
-        verifier.selectSites(
-                reachable.stream().map(RankedSite::getId).toList(),
-                counted.stream()
-                        .filter(site -> !site.isReachable())
-                        .map(RankedSite::getId)
-                        .toList());
+        if (!reachableScope.hasSites(verifier, table, reachableRows)
+                || !allScope.hasSites(verifier, table, countedRows)) {
+            BitSet unreachableRows = (BitSet) countedRows.clone();
+            unreachableRows.andNot(reachableRows);
+            verifier.selectSites(table.listIds(reachableRows), table.listIds(unreachableRows));
+        }
         VerificationResult result = verifier.verifyReachable(settings.k(), settings.exactCounts());
-        reachableScope = RankingScope.create(reachable, merged, verifier, result, siteCapacity);
+        reachableScope = new RankingScope(table, reachableRows, merged, verifier, result, siteCapacity);
+        watchedKeyCount = reachableScope.countWatchedKeys();
         allScope = reachableScope;
-        if (reachable.size() < counted.size()) {
+        if (!reachableRows.equals(countedRows)) {
             result = verifier.verify(settings.k(), settings.exactCounts());
-            allScope = RankingScope.create(counted, merged, verifier, result, siteCapacity);
+            allScope = new RankingScope(table, countedRows, merged, verifier, result, siteCapacity);
         }
     }
 
