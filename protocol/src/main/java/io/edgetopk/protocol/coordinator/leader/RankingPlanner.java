@@ -1,10 +1,14 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
+import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
+import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
 import io.edgetopk.protocol.coordinator.state.RankingScope;
 import io.edgetopk.protocol.coordinator.state.RankingState;
@@ -12,7 +16,16 @@ import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
 final class RankingPlanner {
@@ -22,14 +35,23 @@ final class RankingPlanner {
      * @param isChanged false if the targets are those of the previous decision
      * @param isUrgent true if the sites that lack them must report again at once
      * @param unprovedKeys if there are any, a site that is exact for all of them need not
+     * @param isAdditive true if the sites keep their limits, and their rules for all other keys
      */
-    record Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {}
+    record Decision(
+            PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys, boolean isAdditive) {
+        Decision(PlanBuilder builder, boolean isChanged, boolean isUrgent, Set<Key> unprovedKeys) {
+            this(builder, isChanged, isUrgent, unprovedKeys, false);
+        }
+    }
 
     /** Beyond k, at most this many keys stay active for the ranking over the reachable sites: about 15 kB a site. */
     private static final int MAX_ACTIVE_KEYS = 1000;
+    /** With more unproved keys than k and these, the inherited rules do not suit the counts. */
+    private static final int MAX_INHERITED_EXTRA_KEYS = 10;
 
     private final RankingRegistry registry;
     private final RankingState ranking;
+    private final boolean hasPeriods;
     private final Planner planner = new Planner();
     private PlanBuilder builder = new PlanBuilder(Targets.NONE);
 
@@ -39,10 +61,13 @@ final class RankingPlanner {
     private long provedAtMs = Long.MIN_VALUE;
 
     private boolean hasTargets;
+    private @Nullable Decision inheritedRound;
+    private long inheritedUntilMs = Long.MAX_VALUE;
 
-    RankingPlanner(RankingRegistry registry, int rankingId) {
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry) {
         this.registry = registry;
-        ranking = registry.get(rankingId);
+        ranking = registry.get(entry.id());
+        hasPeriods = entry.definition().window() instanceof Window.Calendar;
     }
 
     /** Returns false until the first {@link #update}. */
@@ -53,6 +78,47 @@ final class RankingPlanner {
     /** Returns the decision with which a session starts the ranking. */
     Decision getFirstDecision(boolean isUrgent) {
         return new Decision(builder, true, isUrgent, Set.of());
+    }
+
+    /**
+     * Returns a new leader's round for the unproved keys alone, if the rules that the sites have inherited serve for all others.
+     * Full targets take time to compute and a plan of kilobytes, so they follow the first proof, or its deadline.
+     */
+    Optional<Decision> findInheritedRound(long nowMs) {
+        if (hasTargets || nowMs >= inheritedUntilMs) {
+            return Optional.empty();
+        }
+        RankingScope scope = ranking.getReachableScope();
+        Set<Key> keys = scope.result().unprovedKeys();
+        if (inheritedRound == null || !inheritedRound.unprovedKeys().equals(keys)) {
+            inheritedRound = createInheritedRound(scope);
+        }
+        if (inheritedRound != null) {
+            inheritedUntilMs = Math.min(inheritedUntilMs, nowMs + Publication.MAX_FRESH_AGE_MS);
+        }
+        return Optional.ofNullable(inheritedRound);
+    }
+
+    private @Nullable Decision createInheritedRound(RankingScope scope) {
+        Set<Key> keys = scope.result().unprovedKeys();
+        if (keys.isEmpty() || keys.size() > scope.result().k() + MAX_INHERITED_EXTRA_KEYS) {
+            return null;
+        }
+        // A key can take an entry by its locator, and another by its name.
+        int addedUnits = 2 * keys.stream().mapToInt(Limits::getCapacityUnits).sum();
+        boolean haveRules = scope.sites().stream()
+                .map(RankedSite::getCertificate)
+                .allMatch(certificate -> certificate.limits().borderShare() > 0
+                        && certificate.limits().capacity() <= scope.siteCapacity()
+                        && !certificate.isAtCapacity(certificate.limits().capacity() - addedUnits));
+        if (!haveRules) {
+            return null;
+        }
+        Map<Key, Targets.Target> watchList = new LinkedHashMap<>();
+        keys.forEach(key -> watchList.put(key, new Targets.Target(SlackLevel.EXACT, null, 0)));
+        Limits limits = scope.sites().get(0).getCertificate().limits();
+        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of()));
+        return new Decision(roundBuilder, /* isChanged= */ false, /* isUrgent= */ true, keys, /* isAdditive= */ true);
     }
 
     /**
@@ -121,6 +187,39 @@ final class RankingPlanner {
         return ranking.getVerifier().estimateWithoutOffsets(settings.k(), settings.exactCounts());
     }
 
+    /** The ranking's own verifier belongs to the replicated state, so other sets of sites get another. A period has no dormant keys. */
+    private Verifier createVerifier(List<RankedSite> sites) {
+        Verifier verifier = new Verifier(new DormantKeys(), ranking.getLocators());
+        sites.forEach(site ->
+                verifier.putCertificate(site.getId(), site.getCertificate().copy()));
+        Map<Boolean, List<String>> ids = sites.stream()
+                .collect(Collectors.partitioningBy(
+                        RankedSite::isReachable, Collectors.mapping(RankedSite::getId, Collectors.toList())));
+        verifier.selectSites(Objects.requireNonNull(ids.get(true)), Objects.requireNonNull(ids.get(false)));
+        return verifier;
+    }
+
+    /**
+     * Returns {@code sites} without the few whose first report of a new period is still on its way. One certificate of the old period
+     * would outweigh all others. A site that stays behind, as with a wrong clock, is stale and is not left out.
+     */
+    private List<RankedSite> removeLateSites(List<RankedSite> sites, long nowMs) {
+        if (!hasPeriods) {
+            return sites;
+        }
+        long startMs =
+                sites.stream().mapToLong(RankingPlanner::getWindowStartMs).max().orElse(0);
+        List<RankedSite> current = sites.stream()
+                .filter(site -> getWindowStartMs(site) == startMs
+                        || site.getSealedAtMs() < nowMs - 2 * Publication.MAX_FRESH_AGE_MS)
+                .toList();
+        return 2 * current.size() > sites.size() ? current : sites;
+    }
+
+    private static long getWindowStartMs(RankedSite site) {
+        return site.getCertificate().coverage().windowStartMs();
+    }
+
     /**
      * Once dormancy has stopped, the watched keys beyond the first {@code k} count as dormant too. The capacity that their reactivation frees would
      * otherwise start it again, and their release would stop it, in every round.
@@ -139,14 +238,22 @@ final class RankingPlanner {
 
     private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
+        List<RankedSite> sites = removeLateSites(all.sites(), nowMs);
+        VerificationResult result = all.result();
+        VerificationResult reachableResult = getReachableResult(settings);
+        if (sites.size() < all.sites().size()) {
+            Verifier verifier = createVerifier(sites);
+            result = verifier.verify(settings.k(), settings.exactCounts());
+            reachableResult = verifier.verifyReachable(settings.k(), settings.exactCounts());
+        }
         return new PlannerInput(
-                all.sites().stream()
+                sites.stream()
                         .map(site -> new PlannerInput.Site(
                                 ranking.getVerifier().getCertificate(site.getId()), site.isReachable()))
                         .toList(),
                 ranking.getVerifier().getKeyTable(),
-                all.result(),
-                getReachableResult(settings),
+                result,
+                reachableResult,
                 settings.exactCounts(),
                 all.siteCapacity(),
                 ranking.getDormantKeys().getKeyCount(),
