@@ -329,6 +329,7 @@ paths:
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -346,6 +347,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -363,6 +365,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
         - $ref: "#/components/parameters/Rates"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
@@ -381,6 +384,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
         - $ref: "#/components/parameters/Rates"
         - {name: changes, in: query, description: "Send a RankingChange whenever keys enter or leave, or the status or scope changes.", schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, description: Only answers above this version are sent., schema: {type: integer, format: int64}}
@@ -404,6 +408,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -421,6 +426,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
       responses:
         "200": {$ref: "#/components/responses/Ranking"}
         "400": {$ref: "#/components/responses/BadRequest"}
@@ -459,6 +465,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
         - {name: changes, in: query, description: Send a RankingChange whenever keys enter or leave., schema: {type: boolean, default: false}}
         - {name: Last-Event-ID, in: header, description: Only answers above this version are sent., schema: {type: integer, format: int64}}
       responses:
@@ -481,6 +488,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/RankingName"
         - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Sites"
         - {name: at, in: query, schema: {type: string, format: date-time}}
         - name: period
           in: query
@@ -829,6 +837,7 @@ components:
   parameters:
     RankingName: {name: name, in: path, required: true, schema: {type: string}, example: default}
     Limit: {name: limit, in: query, description: Only the first keys., schema: {type: integer, minimum: 1}}
+    Sites: {name: sites, in: query, description: "`summary` lists only the sites with a condition, and adds `site_count` and `site_summary`.", schema: {enum: [all, summary], default: all}}
     Rates: {name: rates, in: query, description: "Add rates, and raise count_min by earlier versions.", schema: {type: boolean, default: false}}
     IfMatch: {name: If-Match, in: header, description: Run the command only if its object still has this ETag., schema: {type: string}}
     IfNoneMatch: {name: If-None-Match, in: header, description: "With `*`, run the command only if its object does not exist.", schema: {type: string}}
@@ -991,6 +1000,25 @@ components:
               clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent unless they differ by over 0.25 s beyond what the round trip explains.}
               lagging_senders: {type: integer, minimum: 0, description: "`ship --follow` processes that have stopped, or are more than 10 s behind."}
         excluded_sites: {type: array, items: {type: string}, description: "Empty except in an answer of the reachable sites, and in that of a period."}
+        site_count: {type: integer, minimum: 0, description: "Only with `sites=summary`: all sites of the ranking, with the excluded ones."}
+        site_summary:
+          type: object
+          description: >-
+            Only with `sites=summary`. Then `sites` has at most 50 of the sites that `counts` counts, an excluded one as
+            stale at watermark 0, and `blocked_by` and `excluded_sites` name only those.
+          required: [watermark_sum, max_first, counts, omitted_count]
+          properties:
+            watermark_sum: {$ref: "#/components/schemas/Count"}
+            window_start: {type: string, format: date-time, description: The latest of any site.}
+            max_first: {type: integer, format: int64, minimum: 1}
+            counts:
+              type: object
+              description: >-
+                The sites that are `blocking`, `excluded`, `stale`, stale and `unreachable`, or `retired`, and those with
+                `forked`, `gap_first`, `clock_offset_ms`, `lagging_senders` or `lost_before`. A count of 0 is left out.
+                A retired site does not count as stale, and an excluded one only as excluded or blocking.
+              additionalProperties: {type: integer, minimum: 1}
+            omitted_count: {type: integer, minimum: 0, description: The counted sites that are not listed.}
 
     RankedKey:
       type: object

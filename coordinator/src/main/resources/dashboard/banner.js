@@ -5,7 +5,7 @@
 /** @import {Answer, BlockedReason} from "./types.js" */
 /** @import {View} from "./view.js" */
 
-import { getResetSiteIds, getStaleSiteIds, INPUT_WARNINGS } from "./coverage.js";
+import { countActiveSites, countSites, describeCondition, INPUT_WARNINGS } from "./coverage.js";
 import { getElement, setText } from "./dom.js";
 import { formatAnswerTime, formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
 import { isLiveView } from "./view.js";
@@ -101,7 +101,7 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
     };
   }
   const period = `the period from ${formatTime(answer.period_start ?? "")} to ${formatTime(answer.period_end ?? "")}`;
-  const warnings = storedStatus === "live" ? listResetWarnings(answer) : [`${title}.`, ...sentences];
+  const warnings = storedStatus === "live" ? [describeResets(answer)] : [`${title}.`, ...sentences];
   if (answer.final) {
     return {
       status: "final",
@@ -135,22 +135,18 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
  */
 function describeAnswer(answer, blockedReason) {
   const banner = describeScope(answer, blockedReason);
-  const warnings = INPUT_WARNINGS.flatMap(([isAffected, formatWarning]) => {
-    const ids = answer.sites.filter(isAffected).map((site) => site.id);
-    return ids.length === 0 ? [] : [formatWarning(formatSiteList(ids))];
-  });
+  const warnings = INPUT_WARNINGS.map((warning) => describeCondition(answer, ...warning));
   // After a reset the input is complete again, so the status stays live.
-  const isIncomplete = banner.status === "live" && warnings.length > 0;
-  warnings.push(...listResetWarnings(answer));
+  const isIncomplete = banner.status === "live" && warnings.some(Boolean);
+  warnings.push(describeResets(answer));
   return isIncomplete
     ? { status: "incomplete", title: "Incomplete input", sentences: warnings }
     : { ...banner, sentences: [...banner.sentences, ...warnings] };
 }
 
 /** @param {Answer} answer */
-function listResetWarnings(answer) {
-  const ids = getResetSiteIds(answer);
-  return ids.length === 0 ? [] : [`Events from before a reset may be missing at ${formatSiteList(ids)}.`];
+function describeResets(answer) {
+  return describeCondition(answer, "lost_before", (ids) => `Events from before a reset may be missing at ${ids}.`);
 }
 
 /**
@@ -159,9 +155,9 @@ function listResetWarnings(answer) {
  * @returns {Banner}
  */
 function describeScope(answer, blockedReason) {
-  const { status, scope, sites, as_of: asOf, blocked_by: blockedBy, excluded_sites: excludedIds } = answer;
+  const { status, scope, as_of: asOf } = answer;
   const reason = answer.blocked_reason ?? blockedReason;
-  const siteNote = blockedBy.length === 0 ? "" : `: ${formatSiteList(blockedBy)}`;
+  const siteNote = describeCondition(answer, "blocking", (ids) => `: ${ids}`);
   const remedy = answer.remedy ? ` To continue, ${answer.remedy}.` : "";
   const blockage = reason
     ? `The complete ranking is blocked: ${BLOCKED_CAUSES[reason] ?? reason}${siteNote}.${remedy}`
@@ -169,18 +165,20 @@ function describeScope(answer, blockedReason) {
   if (status === "blocked") {
     return { status, title: `Blocked: no new answer since ${formatTime(asOf)}`, sentences: [blockage] };
   }
-  const staleIds = getStaleSiteIds(answer);
-  const staleness =
-    staleIds.length === 0
-      ? ""
-      : `Recent events of ${formatSiteList(staleIds)} may be missing, and could change any rank.`;
-  const siteCount = sites.filter((site) => site.state !== "retired").length;
+  const staleCount = countSites(answer, "stale");
+  const staleness = describeCondition(
+    answer,
+    "stale",
+    (ids) => `Recent events of ${ids} may be missing, and could change any rank.`,
+  );
+  const siteCount = countActiveSites(answer);
   if (scope === "reachable") {
+    const excludedCount = countSites(answer, "excluded");
     return {
       status: "partial",
-      title: `Reachable sites only: ${formatCount(siteCount)} of ${formatCount(siteCount + excludedIds.length)}`,
+      title: `Reachable sites only: ${formatCount(siteCount)} of ${formatCount(siteCount + excludedCount)}`,
       sentences: [
-        excludedIds.length === 0 ? "" : `Every event of ${formatSiteList(excludedIds)} is excluded.`,
+        describeCondition(answer, "excluded", (ids) => `Every event of ${ids} is excluded.`),
         staleness,
         blockage,
       ],
@@ -190,7 +188,7 @@ function describeScope(answer, blockedReason) {
     const title = `Leading ranks only: ${formatCount(answer.ranking.length)} proved over each site's last report`;
     return { status: "partial", title, sentences: [staleness, blockage] };
   }
-  if (staleIds.length === 0) {
+  if (staleCount === 0) {
     return {
       status: "live",
       title: `Exact over the ranking's ${formatQuantity(siteCount, "site")}`,
@@ -199,7 +197,7 @@ function describeScope(answer, blockedReason) {
   }
   return {
     status: "degraded",
-    title: `Degraded: ${formatQuantity(staleIds.length, "site")} ${staleIds.length === 1 ? "is" : "are"} stale`,
-    sentences: [staleness, staleIds.length === siteCount ? `No site has reported since ${formatTime(asOf)}.` : ""],
+    title: `Degraded: ${formatQuantity(staleCount, "site")} ${staleCount === 1 ? "is" : "are"} stale`,
+    sentences: [staleness, staleCount === siteCount ? `No site has reported since ${formatTime(asOf)}.` : ""],
   };
 }

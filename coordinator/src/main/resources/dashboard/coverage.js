@@ -1,32 +1,70 @@
 /** @file Which events an answer covers. */
 
-/** @import {Answer, Definition, Site} from "./types.js" */
+/** @import {Answer, Definition, SiteCondition} from "./types.js" */
+
+import { formatSiteList } from "./format.js";
 
 /** A site's report may be this old before the site is stale. */
 export const MAX_FRESH_AGE_MS = 2000;
 
 /**
  * The causes for which an answer can lack traffic of a site that is not stale, each with its warning.
- * @type {[(site: Site) => unknown, (ids: string) => string][]}
+ * @type {["lagging_senders" | "forked" | "gap_first" | "clock_offset_ms", (ids: string) => string][]}
  */
 export const INPUT_WARNINGS = [
-  [(site) => site.lagging_senders, (ids) => `Shippers have stopped or are behind their logs at ${ids}.`],
-  [(site) => site.forked, (ids) => `Events that a second process of ${ids} acknowledged are not counted.`],
-  [(site) => site.gap_first, (ids) => `Events from before they learned of this ranking may be missing at ${ids}.`],
-  [(site) => site.clock_offset_ms, (ids) => `A wrong clock shifts the windows of ${ids}.`],
+  ["lagging_senders", (ids) => `Shippers have stopped or are behind their logs at ${ids}.`],
+  ["forked", (ids) => `Events that a second process of ${ids} acknowledged are not counted.`],
+  ["gap_first", (ids) => `Events from before they learned of this ranking may be missing at ${ids}.`],
+  ["clock_offset_ms", (ids) => `A wrong clock shifts the windows of ${ids}.`],
 ];
 
-/** @param {Site} site */
-export function hasIncompleteInput(site) {
-  return INPUT_WARNINGS.some(([isAffected]) => isAffected(site));
+/**
+ * Returns the listed sites that have condition. A blocked answer is stale at every site.
+ * @param {Answer} answer
+ * @param {SiteCondition} condition
+ */
+function listSiteIds(answer, condition) {
+  if (condition === "blocking") return answer.blocked_by;
+  if (condition === "excluded") return answer.excluded_sites;
+  const excludedIds = new Set(answer.excluded_sites);
+  return answer.sites
+    .filter((site) => (condition === "retired" ? site.state === "retired" : site[condition]))
+    .filter((site) => !excludedIds.has(site.id) && !(condition === "stale" && site.state === "retired"))
+    .map((site) => site.id);
 }
 
 /**
- * Returns the sites whose recent events may be missing. A blocked answer is stale at every site.
+ * Returns how many sites have condition, listed or not.
+ * @param {Answer} answer
+ * @param {SiteCondition} condition
+ */
+export function countSites(answer, condition) {
+  return answer.site_summary ? (answer.site_summary.counts[condition] ?? 0) : listSiteIds(answer, condition).length;
+}
+
+/**
+ * Returns the number of sites that are neither excluded nor retired.
  * @param {Answer} answer
  */
-export function getStaleSiteIds({ sites }) {
-  return sites.filter((site) => site.stale && site.state !== "retired").map((site) => site.id);
+export function countActiveSites(answer) {
+  const siteCount = answer.site_count ?? answer.sites.length + answer.excluded_sites.length;
+  return siteCount - countSites(answer, "excluded") - countSites(answer, "retired");
+}
+
+/**
+ * Returns the text that formatSentence makes of the sites with condition, or "" if there are none.
+ * @param {Answer} answer
+ * @param {SiteCondition} condition
+ * @param {(ids: string) => string} formatSentence
+ */
+export function describeCondition(answer, condition, formatSentence) {
+  const siteCount = countSites(answer, condition);
+  return siteCount === 0 ? "" : formatSentence(formatSiteList(listSiteIds(answer, condition), siteCount));
+}
+
+/** @param {Answer} answer */
+export function hasIncompleteInput(answer) {
+  return INPUT_WARNINGS.some(([condition]) => countSites(answer, condition) > 0);
 }
 
 /**
@@ -39,29 +77,32 @@ export function isCreationTime(time, createdAt) {
 }
 
 /**
- * Returns the sites whose events answer lacks in whole or in part: those excluded, stale or with incomplete input.
+ * Returns the listed sites whose events answer lacks in whole or in part: those excluded, stale or with incomplete input.
  * @param {Answer} answer
  */
 export function getMissingSiteIds({ sites, excluded_sites: excludedIds }) {
-  const incomplete = sites.filter((site) => (site.stale || hasIncompleteInput(site)) && site.state !== "retired");
-  return [...excludedIds, ...incomplete.map((site) => site.id)];
+  const incomplete = sites.filter(
+    (site) => site.state !== "retired" && (site.stale || INPUT_WARNINGS.some(([condition]) => site[condition])),
+  );
+  return [...new Set([...excludedIds, ...incomplete.map((site) => site.id)])];
 }
 
 /**
  * Returns the sites whose events from before a reset may be missing.
  * @param {Answer} answer
  */
-export function getResetSiteIds({ sites }) {
-  return sites.filter((site) => site.lost_before).map((site) => site.id);
+export function getResetSiteIds(answer) {
+  return listSiteIds(answer, "lost_before");
 }
 
 /**
  * Returns the time from which every site counts, or "" if the answer covers all events.
  * @param {Answer} answer
  */
-export function getStartTime({ created_at: createdAt, sites }) {
+export function getStartTime({ created_at: createdAt, sites, site_summary: summary }) {
+  const starts = (summary ? [summary] : sites).map((part) => part.window_start ?? "");
   // The API's times have one format, so they sort as text.
-  return [createdAt ?? "", ...sites.map((site) => site.window_start ?? "")].reduce((a, b) => (a > b ? a : b));
+  return starts.reduce((a, b) => (a > b ? a : b), createdAt ?? "");
 }
 
 /** @param {Definition | undefined} definition */

@@ -26,7 +26,7 @@ export function downloadCsv(name, unit, answer, isDisconnected) {
     answer.scope ?? "all",
     answer.final ? "final" : isDisconnected ? "disconnected" : getStatusName(answer),
     answer.total ?? "",
-    formatField([...new Set([...getMissingSiteIds(answer), ...getResetSiteIds(answer)])].join(" ")),
+    formatField(formatMissingSites(answer)),
     formatField(unit),
   ];
   const rows = answer.ranking.map((entry) =>
@@ -41,13 +41,21 @@ export function downloadCsv(name, unit, answer, isDisconnected) {
   URL.revokeObjectURL(link.href);
 }
 
+/** @param {Answer} answer */
+function formatMissingSites(answer) {
+  const omittedCount = answer.site_summary?.omitted_count ?? 0;
+  const ids = new Set([...getMissingSiteIds(answer), ...getResetSiteIds(answer)]);
+  return [...ids].join(" ") + (omittedCount > 0 && ids.size > 0 ? " ..." : "");
+}
+
 /**
  * Returns the status that the page's badge has for answer.
  * @param {Answer} answer
  */
-function getStatusName({ status, scope = "all", sites }) {
+function getStatusName(answer) {
+  const { status, scope = "all" } = answer;
   if (status !== "blocked" && scope !== "all") return "partial";
-  return status === "live" && sites.some(hasIncompleteInput) ? "incomplete" : status;
+  return status === "live" && hasIncompleteInput(answer) ? "incomplete" : status;
 }
 
 /**

@@ -29,7 +29,7 @@ export class RankingFeed {
     this.name = name;
     const path = `v1/rankings/${encodeURIComponent(name)}`;
     connection.streamAnswers(
-      `${path}/current/stream?rates=true`,
+      `${path}/current/stream?rates=true&sites=summary`,
       {
         handleAnswer: (/** @type {Answer} */ answer) => {
           if (this.ranking?.createdAt !== answer.created_at) this.#discardRanking();

@@ -93,10 +93,14 @@ export function formatAnswerTime(answer) {
   return formatTime((answer.final ? answer.period_end : answer.storedAtMs) ?? answer.as_of);
 }
 
-/** @param {string[]} ids */
-export function formatSiteList(ids) {
-  const rest = ids.length > MAX_LISTED_SITES ? ` and ${formatCount(ids.length - MAX_LISTED_SITES)} more` : "";
-  return ids.slice(0, MAX_LISTED_SITES).join(", ") + rest;
+/**
+ * @param {string[]} ids
+ * @param {number} [siteCount] if ids are only some of the sites
+ */
+export function formatSiteList(ids, siteCount = ids.length) {
+  const listedIds = ids.slice(0, MAX_LISTED_SITES);
+  const restCount = siteCount - listedIds.length;
+  return listedIds.join(", ") + (restCount > 0 ? ` and ${formatCount(restCount)} more` : "");
 }
 
 /**

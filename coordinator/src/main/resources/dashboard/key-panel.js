@@ -6,7 +6,7 @@
 /** @import {View} from "./view.js" */
 
 import { renderChart } from "./chart.js";
-import { isCreationTime } from "./coverage.js";
+import { describeCondition, isCreationTime } from "./coverage.js";
 import { getElement, setText, updateRows } from "./dom.js";
 import {
   escapeKey,
@@ -97,7 +97,7 @@ function renderSection(id, { value, failure }, renderDetails) {
  */
 function describeRank(answer, key, unit) {
   const entry = answer.ranking.find((other) => other.key === key);
-  const excluded = answer.excluded_sites.length === 0 ? "" : `, without ${formatSiteList(answer.excluded_sites)}`;
+  const excluded = describeCondition(answer, "excluded", (ids) => `, without ${ids}`);
   const time = `at ${formatAnswerTime(answer)}${excluded}`;
   if (entry === undefined) return `${answer.scope === "prefix" ? "Not among the proved ranks" : "Not ranked"} ${time}.`;
   const share = answer.total ? `, ${formatShare(entry.count_min, answer.total)} of the total` : "";

@@ -113,7 +113,7 @@ async function fetchClusterEventRate() {
   if (names.includes(feed.name)) return feed.ranking?.current.event_rate;
   if (names.length === 0) return undefined;
   const path = `v1/rankings/${encodeURIComponent(names[0])}/current`;
-  return (await connection.fetchJson(path, { limit: "1", rates: "true" })).event_rate;
+  return (await connection.fetchJson(path, { limit: "1", rates: "true", sites: "summary" })).event_rate;
 }
 
 /**

@@ -16,13 +16,15 @@ import { isLiveView } from "./view.js";
 
 const MINUTE_MS = 60_000;
 const KEY_COUNT_INTERVAL_MS = 10_000;
+/** The list of all sites is read at this many sites a second, so that its cost does not grow with their number. */
+const LISTED_SITES_PER_SECOND = 400;
 
 export class RankingState {
   /** @type {Resource<Answer>} the answer of the view's time or period */
   stored;
   /** @type {Resource<{answer: Answer, isOldest: boolean}>} the answer that movement is measured from */
   baseline;
-  /** @type {Resource<Answer>} has the latest report of every site, while the current view may not */
+  /** @type {Resource<Answer>} has the latest report of every site, while the current view lists only some */
   prefix;
   /** @type {Resource<KeyTotal & {receivedAtMs: number}>} */
   keyCount;
@@ -89,17 +91,11 @@ export class RankingState {
         ? null
         : {
             subject: [at, period],
-            loadValue: () => (period === "" ? this.#fetchStoredAnswer(at) : this.#fetchJson("history", { period })),
+            loadValue: () => (period === "" ? this.#fetchStoredAnswer(at, "all") : this.#fetchJson("history", { period })),
             isProvisional: (answer) => answer.final === false,
           },
     );
-    // While a site is stale, the scope can change with any version.
-    const hasAllSites = this.current.scope !== "reachable" && this.current.status === "live";
-    this.prefix.selectQuery(
-      hasAllSites || !isLiveView(view)
-        ? null
-        : { subject: [], loadValue: () => this.#fetchJson("prefix", { limit: "1" }), isProvisional: () => true },
-    );
+    this.prefix.selectQuery(isLiveView(view) && !document.hidden ? this.#createPrefixQuery() : null);
     this.keyCount.selectQuery(key === "" ? null : this.#createKeyCountQuery(key));
     const answer = this.findAnswer(view);
     this.baseline.selectQuery(answer && this.#createBaselineQuery(view, answer));
@@ -122,6 +118,18 @@ export class RankingState {
     [this.stored, this.baseline, this.prefix].forEach((resource) => resource.selectQuery(null));
   }
 
+  /** @returns {Query<Answer>} */
+  #createPrefixQuery() {
+    const delaySeconds = Math.floor((this.current.site_count ?? 0) / LISTED_SITES_PER_SECOND);
+    return {
+      subject: [],
+      revision: delaySeconds,
+      loadValue: () => this.#fetchJson("prefix", { limit: "1" }),
+      isProvisional: () => true,
+      delayMs: 1000 * delaySeconds,
+    };
+  }
+
   /**
    * If the history is shorter than the movement period, the baseline is its oldest answer.
    * @param {View} view
@@ -134,14 +142,14 @@ export class RankingState {
     const from = new Date((Math.floor(endMs / MINUTE_MS) - Number(movement)) * MINUTE_MS).toISOString();
     const loadValue = async () => {
       try {
-        return { answer: await this.#fetchStoredAnswer(from), isOldest: false };
+        return { answer: await this.#fetchStoredAnswer(from, "summary"), isOldest: false };
       } catch (error) {
         if (!(error instanceof ApiError && error.code === "no_history")) throw error;
         // A key's history has a point for each stored answer, whether or not the key is ranked in it.
         const range = { from, to: new Date(endMs).toISOString() };
         const { points } = await this.#fetchJson("history", { key: answer.ranking[0].key, ...range });
         if (points.length === 0) throw error;
-        return { answer: await this.#fetchStoredAnswer(points[0].time), isOldest: true };
+        return { answer: await this.#fetchStoredAnswer(points[0].time, "summary"), isOldest: true };
       }
     };
     return { subject: [at, period, movement], revision: from, loadValue };
@@ -184,10 +192,11 @@ export class RankingState {
   /**
    * The answer that is stored for a minute was proved just before that minute began.
    * @param {string} at
+   * @param {"all" | "summary"} sites
    * @returns {Promise<Answer>}
    */
-  async #fetchStoredAnswer(at) {
-    const answer = await this.#fetchJson("history", { at });
+  async #fetchStoredAnswer(at, sites) {
+    const answer = await this.#fetchJson("history", { at, sites });
     const minuteMs = Math.floor(Date.parse(at) / MINUTE_MS) * MINUTE_MS;
     const ageMs = minuteMs - Date.parse(answer.as_of);
     return ageMs > 0 && ageMs <= MAX_FRESH_AGE_MS ? { ...answer, storedAtMs: minuteMs } : answer;

@@ -11,6 +11,7 @@ const RETRY_DELAY_MS = 1000;
  * @property {unknown} [revision] a change loads the value again, and keeps the old one meanwhile
  * @property {() => Promise<T>} loadValue
  * @property {(value: T) => boolean} [isProvisional] whether the value is to be loaded again after a delay
+ * @property {number} [delayMs] that delay, if it is longer than a second
  */
 
 /** @template T */
@@ -37,7 +38,7 @@ export class Resource {
   }
 
   /** @param {Query<T>} query */
-  async #loadValue({ loadValue, isProvisional }) {
+  async #loadValue({ loadValue, isProvisional, delayMs = 0 }) {
     const selection = this.#selection;
     while (selection === this.#selection) {
       const { value, error } = await loadValue().then(
@@ -48,7 +49,7 @@ export class Resource {
       [this.value, this.failure] = [value, value === null ? getFailureCause(error) || "no response" : ""];
       this.#handleChange();
       if (value === null ? error instanceof ApiError && error.status === 400 : !isProvisional?.(value)) return;
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+      await new Promise((resolve) => setTimeout(resolve, Math.max(RETRY_DELAY_MS, value === null ? 0 : delayMs)));
     }
   }
 }

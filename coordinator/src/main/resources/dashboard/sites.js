@@ -27,26 +27,43 @@ const ID_ORDER = new Intl.Collator("en", { numeric: true });
 /**
  * Raises the lag of each stale site to the age of the proof: while no site reports, there is no new version. A fresh
  * site's lag does not use the browser's clock.
- * @param {Answer} shownAnswer
- * @param {Answer | null} prefix lists every site, but is polled and can be older than shownAnswer; null to use only that
+ * @param {Answer} answer the shown one, which gives the sites' states
+ * @param {Answer | null} prefix lists every site, but is polled and can be older than answer; null to use only that
  * @param {number} nowMs
- * @returns {SiteRow[]}
+ * @returns {SiteRow[]} none for a summary without prefix
  */
-export function describeSites(shownAnswer, prefix, nowMs) {
-  const answer = prefix ?? shownAnswer;
+export function describeSites(answer, prefix, nowMs) {
+  if (answer.site_summary && prefix === null) return [];
   const ageMs = nowMs - Date.parse(answer.as_of);
-  const shownWatermarks = new Map(shownAnswer.sites.map((site) => [site.id, site.watermark]));
-  const listed = answer.sites.map((site) => ({
+  const excludedIds = new Set(answer.excluded_sites);
+  const isUnlistedFresh = answer.site_summary?.omitted_count === 0;
+  /** @type {Map<string, Site>} */
+  const sites = new Map();
+  for (const site of prefix?.sites ?? []) {
+    sites.set(site.id, isUnlistedFresh && !excludedIds.has(site.id) ? markFresh(site) : site);
+  }
+  for (const site of answer.sites) {
+    const polled = sites.get(site.id);
+    const watermark = Math.max(site.watermark, polled?.watermark ?? 0);
+    sites.set(site.id, { ...site, watermark, lag_ms: excludedIds.has(site.id) ? (polled?.lag_ms ?? -1) : site.lag_ms });
+  }
+  const listed = [...sites.values()].map((site) => ({
     id: site.id,
     state: getSiteState(site, answer),
     lagMs: site.stale && site.lag_ms >= 0 ? Math.max(site.lag_ms, ageMs) : site.lag_ms,
-    watermark: Math.max(site.watermark, shownWatermarks.get(site.id) ?? 0),
+    watermark: site.watermark,
     laggingSenderCount: site.lagging_senders,
   }));
-  return [
-    ...listed,
-    ...answer.excluded_sites.map((id) => ({ id, state: /** @type {const} */ ("excluded"), lagMs: -1 })),
-  ];
+  const unlistedIds = answer.excluded_sites.filter((id) => !sites.has(id));
+  return [...listed, ...unlistedIds.map((id) => ({ id, state: /** @type {const} */ ("excluded"), lagMs: -1 }))];
+}
+
+/**
+ * @param {Site} polled
+ * @returns {Site}
+ */
+function markFresh({ id, watermark, stale, lag_ms: lagMs }) {
+  return { id, watermark, state: "active", stale: false, reachable: true, lag_ms: stale ? -1 : lagMs };
 }
 
 /**

@@ -15,7 +15,8 @@ import { formatCount, formatRate, formatShare } from "./format.js";
 export function renderTotals(answer, definition, sites, isCurrent) {
   const activeSites = sites.filter(({ state }) => state !== "retired");
   const reportingCount = sites.filter(({ state }) => ["current", "reporting", "lagging"].includes(state)).length;
-  const eventCount = sites.reduce((sum, { watermark }) => sum + (watermark ?? NaN), 0);
+  const eventCount = answer ? sumEvents(answer, sites) : NaN;
+  const hasSites = answer && (sites.length > 0 || !answer.site_count);
   const rankedSum = answer?.ranking.reduce((sum, entry) => sum + entry.count_min, 0n) ?? 0n;
   const texts = {
     "total-count-label": `Total ${definition?.weight ?? "count"}`,
@@ -24,9 +25,20 @@ export function renderTotals(answer, definition, sites, isCurrent) {
       ? `Share of the top ${formatCount(answer.ranking.length)}`
       : "Share of the top",
     "total-share": formatShare(rankedSum, answer?.total),
-    "total-events": answer && !Number.isNaN(eventCount) ? formatCount(eventCount) : "–",
+    "total-events": Number.isNaN(eventCount) ? "–" : formatCount(eventCount),
     "total-rate": formatRate(isCurrent ? answer?.event_rate : undefined),
-    "total-sites": answer ? `${formatCount(reportingCount)} of ${formatCount(activeSites.length)}` : "–",
+    "total-sites": hasSites ? `${formatCount(reportingCount)} of ${formatCount(activeSites.length)}` : "–",
   };
   Object.entries(texts).forEach(([id, text]) => setText(getElement(id), text));
+}
+
+/**
+ * The sum of a summary is newer than the polled sites, but lacks the excluded ones.
+ * @param {Answer} answer
+ * @param {SiteRow[]} sites
+ */
+function sumEvents({ site_summary: summary, excluded_sites: excludedIds }, sites) {
+  const sumWatermarks = (/** @type {SiteRow[]} */ rows) => rows.reduce((sum, row) => sum + (row.watermark ?? NaN), 0);
+  const excluded = sites.filter(({ id }) => excludedIds.includes(id));
+  return Math.max(sumWatermarks(sites), summary ? summary.watermark_sum + sumWatermarks(excluded) : 0);
 }

@@ -49,6 +49,19 @@
  */
 
 /**
+ * @typedef {"blocking" | "excluded" | "stale" | "retired" | "lagging_senders" | "forked" | "gap_first" | "clock_offset_ms"
+ *   | "lost_before"} SiteCondition
+ */
+
+/**
+ * @typedef {object} SiteSummary
+ * @property {number} watermark_sum
+ * @property {string} [window_start]
+ * @property {Partial<Record<SiteCondition, number>>} counts
+ * @property {number} omitted_count the sites with a condition that the answer does not list
+ */
+
+/**
  * @typedef {object} Answer
  * @property {number} version
  * @property {number} k
@@ -62,8 +75,10 @@
  * @property {BlockedReason} [blocked_reason]
  * @property {string} [remedy]
  * @property {Entry[]} ranking
- * @property {Site[]} sites
+ * @property {Site[]} sites in a summary only those with a condition, the excluded ones among them
  * @property {string[]} excluded_sites
+ * @property {number} [site_count] only in a summary
+ * @property {SiteSummary} [site_summary]
  * @property {number} [storedAtMs] added by the page: the whole minute at which a stored answer was current
  * @property {boolean} [final] this and the following are only in the answer of a calendar period
  * @property {string[]} [awaited_sites]

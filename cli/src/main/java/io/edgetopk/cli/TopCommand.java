@@ -102,8 +102,7 @@ final class TopCommand implements Callable<Integer> {
                     "--reachable, --prefix, --at and --period exclude each other, and the last two exclude --watch");
         }
         PrintWriter out = spec.commandLine().getOut();
-        var reader = new TopKReader(
-                coordinators.getUrls(), coordinators.createBuilder().build(), rankingName);
+        var reader = createReader(coordinators.createBuilder().build());
         if (period != null) {
             printLines(
                     out,
@@ -140,6 +139,12 @@ final class TopCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** A table names only a few sites, while JSON and CSV have them all. */
+    private TopKReader createReader(ClientOptions options) {
+        var reader = new TopKReader(coordinators.getUrls(), options, rankingName);
+        return output == Output.TABLE ? reader.withSiteSummary() : reader;
+    }
+
     /** Returns when the user quits or the reader of {@code out} has closed it. */
     private void watchAnswers(PrintWriter out, Consumer<TopK> answerListener, Consumer<IOException> retryListener)
             throws IOException {
@@ -148,7 +153,7 @@ final class TopCommand implements Callable<Integer> {
                 .retryTimeout(ClientOptions.UNLIMITED)
                 .retryListener(retryListener)
                 .build();
-        var reader = new TopKReader(coordinators.getUrls(), options, rankingName);
+        var reader = createReader(options);
         Thread watcher = Thread.currentThread();
         Consumer<TopK> listener = answer -> {
             answerListener.accept(answer.limitRanking(limit));

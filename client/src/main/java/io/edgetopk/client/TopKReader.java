@@ -26,15 +26,16 @@ public final class TopKReader {
 
     private final Endpoints endpoints;
     private final ClientOptions options;
+    private final boolean requestsSummary;
     private final String rankingPath;
 
     /** Coordinators of version 0.1 serve the default ranking only as {@code /v1/topk}. */
     private final String answerPath;
 
-    private final AtomicLong newestVersion = new AtomicLong(-1);
-    private final AtomicLong newestCurrentVersion = new AtomicLong(-1);
-    private final AtomicLong newestReachableVersion = new AtomicLong(-1);
-    private final AtomicLong newestPrefixVersion = new AtomicLong(-1);
+    private final AtomicLong newestVersion;
+    private final AtomicLong newestCurrentVersion;
+    private final AtomicLong newestReachableVersion;
+    private final AtomicLong newestPrefixVersion;
 
     /** Creates a reader of the ranking {@code default} from the replicas at the base URLs {@code coordinatorUrls}. */
     public TopKReader(List<URI> coordinatorUrls, ClientOptions options) {
@@ -47,6 +48,31 @@ public final class TopKReader {
         this.options = options;
         this.rankingPath = "/v1/rankings/" + Endpoints.encodeComponent(rankingName);
         this.answerPath = rankingName.equals(DEFAULT_RANKING) ? "/v1/topk" : rankingPath;
+        this.requestsSummary = false;
+        this.newestVersion = new AtomicLong(-1);
+        this.newestCurrentVersion = new AtomicLong(-1);
+        this.newestReachableVersion = new AtomicLong(-1);
+        this.newestPrefixVersion = new AtomicLong(-1);
+    }
+
+    private TopKReader(TopKReader full) {
+        this.endpoints = full.endpoints;
+        this.options = full.options;
+        this.rankingPath = full.rankingPath;
+        this.answerPath = full.answerPath;
+        this.requestsSummary = true;
+        this.newestVersion = full.newestVersion;
+        this.newestCurrentVersion = full.newestCurrentVersion;
+        this.newestReachableVersion = full.newestReachableVersion;
+        this.newestPrefixVersion = full.newestPrefixVersion;
+    }
+
+    /**
+     * Returns a view of this reader whose answers have a {@link TopK#siteSummary} in place of the sites that are fresh and complete.
+     * Their size does not grow with the number of sites.
+     */
+    public TopKReader withSiteSummary() {
+        return new TopKReader(this);
     }
 
     /** Returns the definition and status of every ranking of the cluster. */
@@ -81,7 +107,7 @@ public final class TopKReader {
 
     /** Returns the last stored answer at or before {@code time}. The error code is {@code no_history} if there is none. */
     public TopK getTopKAt(Instant time) throws IOException {
-        return endpoints.get(rankingPath + "/history?at=" + time, TopK.class);
+        return endpoints.get(addSitesParameter(rankingPath + "/history?at=" + time), TopK.class);
     }
 
     /**
@@ -89,7 +115,9 @@ public final class TopKReader {
      * ended. The error code is {@code no_history} if there is none.
      */
     public PeriodAnswer getPeriod(@Nullable Instant time) throws IOException {
-        return endpoints.get(rankingPath + "/history?period=" + (time == null ? "last" : time), PeriodAnswer.class);
+        return endpoints.get(
+                addSitesParameter(rankingPath + "/history?period=" + (time == null ? "last" : time)),
+                PeriodAnswer.class);
     }
 
     /** Returns the rank and count of {@code key} in each answer that was stored between {@code from} and {@code to}. */
@@ -135,7 +163,8 @@ public final class TopKReader {
         long deliveredVersion = -1;
         while (true) {
             // The stream is opened without Last-Event-ID: its first event proves that the replica is current.
-            try (EventStream stream = endpoints.retry(Endpoints::isTransient, baseUrl -> openStream(baseUrl + path))) {
+            try (EventStream stream =
+                    endpoints.retry(Endpoints::isTransient, baseUrl -> openStream(baseUrl + addSitesParameter(path)))) {
                 while (true) {
                     TopK answer = Json.MAPPER.readValue(stream.takeLatestEvent(), TopK.class);
                     long newest = newestSeen.accumulateAndGet(answer.version(), Math::max);
@@ -159,11 +188,15 @@ public final class TopKReader {
         return EventStream.open(options.getHttpClient(), request, endpoints.getRequestTimeout());
     }
 
+    private String addSitesParameter(String path) {
+        return requestsSummary ? path + (path.contains("?") ? "&" : "?") + "sites=summary" : path;
+    }
+
     private TopK getNewest(String path, AtomicLong newest) throws IOException {
         long minVersion = newest.get();
         TopK answer = endpoints.retry(Endpoints::isTransient, baseUrl -> {
-            TopK received =
-                    endpoints.exchange(endpoints.createRequest(baseUrl + path).build(), TopK.class);
+            TopK received = endpoints.exchange(
+                    endpoints.createRequest(baseUrl + addSitesParameter(path)).build(), TopK.class);
             if (received.version() < minVersion) {
                 throw new IOException(
                         baseUrl + path + ": version=" + received.version() + " is older than " + minVersion);

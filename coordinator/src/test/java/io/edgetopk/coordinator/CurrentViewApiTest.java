@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.RankingChange;
+import io.edgetopk.client.api.SiteCondition;
 import io.edgetopk.client.api.TopK;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +43,13 @@ class CurrentViewApiTest {
             TopK complete = cluster.awaitAnswer(
                     "c1", CURRENT, answer -> answer.total().longValue() == 302_000 && answer.scope() == TopK.Scope.ALL);
             assertThat(complete.createdAt()).isBetween(startTime, complete.asOf());
+            TopK summary = cluster.awaitAnswer(
+                    "c1", CURRENT + "?sites=SUMMARY", answer -> answer.status() == TopK.Status.LIVE);
+            assertThat(summary.sites()).isEmpty();
+            assertThat(summary.siteCount()).isEqualTo(2);
+            assertThat(summary.sumSites()).isEqualTo(complete.sumSites());
+            assertThat(cluster.sendGet("c1", CURRENT + "?sites=none").body())
+                    .contains("sites='none' must be all or summary");
             String leader = cluster.awaitLeader("c1");
             String follower = leader.equals("c1") ? "c2" : "c1";
             Iterator<String> changes = TestCoordinators.HTTP
@@ -67,6 +76,16 @@ class CurrentViewApiTest {
             } while (change.entered().stream().noneMatch(entry -> entry.key().equals("/tie-a")));
             assertThat(change.scope()).isEqualTo(TopK.Scope.REACHABLE);
             cluster.awaitAnswer(follower, "/v1/rankings/default", answer -> answer.status() == TopK.Status.BLOCKED);
+            TopK partial = cluster.awaitAnswer(
+                    follower, "/v1/topk/reachable?sites=summary", answer -> answer.status() == TopK.Status.LIVE);
+            assertThat(partial.sumSites().counts()).isEqualTo(Map.of("excluded", 1));
+            assertThat(partial.sites())
+                    .singleElement()
+                    .matches(site ->
+                            site.id().equals("s2") && site.stale() && !site.reachable() && site.watermark() == 0);
+            assertThat(cluster.awaitAnswer(follower, "/v1/topk?sites=summary", answer -> true)
+                            .listSiteIds(SiteCondition.UNREACHABLE))
+                    .containsExactly("s2");
             assertThat(cluster.sendGet(follower, "/v1/rankings/default").body())
                     .contains("\"total\":302000", "created_at")
                     .doesNotContain("scope");

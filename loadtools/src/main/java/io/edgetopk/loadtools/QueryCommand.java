@@ -43,6 +43,9 @@ final class QueryCommand implements Callable<Integer> {
     @Option(names = "--no-gzip", description = "Request uncompressed answers.")
     private boolean isUncompressed;
 
+    @Option(names = "--summary", description = "Request answers with sites=summary.")
+    private boolean requestsSummary;
+
     @Option(names = "--streams", paramLabel = "N", description = "Stream readers, or 0. Default: 1000.")
     private int streamCount = 1000;
 
@@ -69,6 +72,7 @@ final class QueryCommand implements Callable<Integer> {
                 requestsPerSecond,
                 connectionCount,
                 !isUncompressed,
+                requestsSummary,
                 streamCount));
         output.printReport(report, report.formatLines(), spec.commandLine().getOut());
         return OutputOptions.getExitCode(report.isPassed());

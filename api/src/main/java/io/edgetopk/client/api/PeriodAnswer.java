@@ -19,6 +19,10 @@ public record PeriodAnswer(
         @JsonProperty("final") boolean isFinal,
         List<String> awaitedSites) {
     public PeriodAnswer limitRanking(int keyCount) {
-        return new PeriodAnswer(answer.limitRanking(keyCount), periodStart, periodEnd, isFinal, awaitedSites);
+        return withAnswer(answer.limitRanking(keyCount));
+    }
+
+    public PeriodAnswer withAnswer(TopK newAnswer) {
+        return new PeriodAnswer(newAnswer, periodStart, periodEnd, isFinal, awaitedSites);
     }
 }

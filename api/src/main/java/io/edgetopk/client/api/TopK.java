@@ -5,7 +5,9 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     the ranking is blocked by its total or by a merge conflict
  * @param createdAt the time from which the ranking counts; null if release 0.2 or 0.1 created it
  * @param eventRate the records per second at the fresh sites; null unless rates were requested and it is known
+ * @param siteCount all sites of the ranking, with the excluded ones; null unless a summary was requested
+ * @param siteSummary null unless it was requested. Then {@code sites} has only those with a {@link SiteCondition}, an excluded one
+ *     with watermark 0, and {@code blockedBy} and {@code excludedSites} name none that the summary omits.
  */
 public record TopK(
         long version,
@@ -34,12 +39,47 @@ public record TopK(
         @Nullable Scope scope,
         @Nullable BigInteger total,
         @Nullable Instant createdAt,
-        @Nullable Rate eventRate) {
+        @Nullable Rate eventRate,
+        @Nullable Integer siteCount,
+        @Nullable SiteSummary siteSummary) {
     public TopK {
         blockedBy = List.copyOf(blockedBy);
         ranking = List.copyOf(ranking);
         sites = List.copyOf(sites);
         excludedSites = excludedSites == null ? List.of() : List.copyOf(excludedSites);
+    }
+
+    /** Creates an answer that lists all of its sites. */
+    public TopK(
+            long version,
+            int k,
+            Status status,
+            Instant asOf,
+            List<String> blockedBy,
+            @Nullable BlockedReason blockedReason,
+            List<Entry> ranking,
+            List<Site> sites,
+            List<String> excludedSites,
+            @Nullable Scope scope,
+            @Nullable BigInteger total,
+            @Nullable Instant createdAt,
+            @Nullable Rate eventRate) {
+        this(
+                version,
+                k,
+                status,
+                asOf,
+                blockedBy,
+                blockedReason,
+                ranking,
+                sites,
+                excludedSites,
+                scope,
+                total,
+                createdAt,
+                eventRate,
+                null,
+                null);
     }
 
     /** Creates an answer with only the fields of release 0.2. */
@@ -69,6 +109,35 @@ public record TopK(
                 .orElse(null);
     }
 
+    /** Returns the listed sites that have {@code condition}. In a summary, {@link #countSites(SiteCondition)} can be larger. */
+    public List<String> listSiteIds(SiteCondition condition) {
+        if (condition == SiteCondition.BLOCKING || condition == SiteCondition.EXCLUDED) {
+            return condition == SiteCondition.BLOCKING ? blockedBy : excludedSites;
+        }
+        Set<String> excludedIds = Set.copyOf(excludedSites);
+        return sites.stream()
+                .filter(site -> condition.isShownBy(site) && !excludedIds.contains(site.id()))
+                .map(Site::id)
+                .toList();
+    }
+
+    /** Returns how many of the ranking's sites have {@code condition}, listed or not. */
+    public int countSites(SiteCondition condition) {
+        return siteSummary == null
+                ? listSiteIds(condition).size()
+                : siteSummary.counts().getOrDefault(condition.getKey(), 0);
+    }
+
+    /** Returns the number of the ranking's sites, with the excluded ones. */
+    public int countSites() {
+        return Objects.requireNonNullElse(siteCount, sites.size() + excludedSites.size());
+    }
+
+    /** Returns {@link #siteSummary}, or else the same sums over {@link #sites}, without counts. */
+    public SiteSummary sumSites() {
+        return siteSummary == null ? SiteSummary.sumSites(sites) : siteSummary;
+    }
+
     /** Returns a copy with only the first {@code keyCount} keys of the ranking. */
     public TopK limitRanking(int keyCount) {
         return withRanking(ranking.subList(0, Math.min(keyCount, ranking.size())), eventRate);
@@ -88,7 +157,9 @@ public record TopK(
                 scope,
                 total,
                 createdAt,
-                newEventRate);
+                newEventRate,
+                siteCount,
+                siteSummary);
     }
 
     /** Returns {@code ranking} with each lower bound raised to that of the next rank, which is one too. */

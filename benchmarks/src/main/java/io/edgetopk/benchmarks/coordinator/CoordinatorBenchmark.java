@@ -83,6 +83,9 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
     @Option(names = "--gzip", description = "The readers ask for compressed answers.")
     private boolean acceptsGzip;
 
+    @Option(names = "--summary", description = "The readers ask for sites=summary.")
+    private boolean requestsSummary;
+
     @Option(names = "--reads", defaultValue = "10000", description = "Requests a second to one replica.")
     private int readsPerSecond;
 
@@ -317,6 +320,7 @@ public final class CoordinatorBenchmark implements Callable<Integer> {
                 requestsPerSecond,
                 connectionCount,
                 acceptsGzip,
+                requestsSummary,
                 readerCount));
         if (!report.violations().isEmpty()) {
             throw new IOException("the reads broke a promise: " + report.violations());

@@ -54,7 +54,9 @@ abstract class ReadConnection {
         this.meter = meter;
         this.loops = loops;
         urls = load.getSettings().urls().stream()
-                .map(url -> URI.create(url.toString().replaceAll("/+$", "") + path))
+                .map(url -> URI.create(url.toString().replaceAll("/+$", "")
+                        + path
+                        + (load.getSettings().requestsSummary() ? "?sites=summary" : "")))
                 .toList();
         loop = loops.getNextLoop();
         urlIndex = index;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param warmup the time before {@code duration} in which reads are sent and checked, but not measured
  * @param connectionCount the connections that share the requests
  * @param acceptsGzip whether requests and streams ask for a compressed body
+ * @param requestsSummary whether they ask for {@code sites=summary}
  */
 public record ReadLoadSettings(
         List<URI> urls,
@@ -24,6 +25,7 @@ public record ReadLoadSettings(
         int requestsPerSecond,
         int connectionCount,
         boolean acceptsGzip,
+        boolean requestsSummary,
         int streamCount) {
 
     /** @throws IllegalArgumentException if a URL is not an HTTP or HTTPS URL, or a number is out of range */

@@ -124,7 +124,16 @@ class ReadLoadTest {
     private ReadLoadReport runLoad(int rate, int streamCount, boolean acceptsGzip) throws Exception {
         URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
         return ReadLoad.run(new ReadLoadSettings(
-                List.of(url), null, null, Duration.ZERO, Duration.ofSeconds(1), rate, 1, acceptsGzip, streamCount));
+                List.of(url),
+                null,
+                null,
+                Duration.ZERO,
+                Duration.ofSeconds(1),
+                rate,
+                1,
+                acceptsGzip,
+                false,
+                streamCount));
     }
 
     private void serve(String path, Responder responder) {

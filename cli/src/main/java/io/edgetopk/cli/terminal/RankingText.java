@@ -7,6 +7,8 @@ import static io.edgetopk.cli.terminal.TerminalText.formatCount;
 import io.edgetopk.client.api.PeriodAnswer;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
+import io.edgetopk.client.api.SiteCondition;
+import io.edgetopk.client.api.SiteSummary;
 import io.edgetopk.client.api.TopK;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -19,7 +21,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,17 +30,15 @@ public final class RankingText {
 
     private static final List<InputWarning> INPUT_WARNINGS = List.of(
             new InputWarning(
-                    "Events that a second process of a site acknowledged are not counted",
-                    site -> Boolean.TRUE.equals(site.forked())),
+                    "Events that a second process of a site acknowledged are not counted", SiteCondition.FORKED),
             new InputWarning(
-                    "Events from before they learned of the ranking may be missing at sites",
-                    site -> site.gapFirst() != null),
-            new InputWarning("A wrong clock shifts the windows of sites", site -> site.clockOffsetMs() != null),
+                    "Events from before they learned of the ranking may be missing at sites", SiteCondition.GAP_FIRST),
+            new InputWarning("A wrong clock shifts the windows of sites", SiteCondition.CLOCK_OFFSET_MS),
             new InputWarning(
                     "Events are missing because shippers have stopped or are behind at sites",
-                    site -> site.laggingSenders() > 0));
+                    SiteCondition.LAGGING_SENDERS));
 
-    private record InputWarning(String text, Predicate<TopK.Site> isAffected) {}
+    private record InputWarning(String text, SiteCondition condition) {}
 
     private RankingText() {}
 
@@ -103,37 +102,29 @@ public final class RankingText {
                 warnings,
                 answer,
                 "Recent events may be missing from stale sites",
-                site -> site.stale()
-                        && site.state() != TopK.SiteState.RETIRED
-                        && (answer.status() != TopK.Status.BLOCKED || !site.reachable()));
-        INPUT_WARNINGS.forEach(warning -> addSiteWarning(warnings, answer, warning.text(), warning.isAffected()));
+                answer.status() == TopK.Status.BLOCKED ? SiteCondition.UNREACHABLE : SiteCondition.STALE);
+        INPUT_WARNINGS.forEach(warning -> addSiteWarning(warnings, answer, warning.text(), warning.condition()));
         // The input is complete again, so the status stays LIVE.
+        addSiteWarning(
+                warnings, answer, "Events from before a reset may be missing at sites", SiteCondition.LOST_BEFORE);
         addSiteWarning(
                 warnings,
                 answer,
-                "Events from before a reset may be missing at sites",
-                site -> site.lostBefore() != null);
-        if (!answer.excludedSites().isEmpty()) {
-            warnings.add("Reachable sites only; all events of the others are excluded"
-                    + formatSites(answer.excludedSites()));
-        }
+                "Reachable sites only; all events of the others are excluded",
+                SiteCondition.EXCLUDED);
         return warnings;
     }
 
-    private static void addSiteWarning(
-            List<String> warnings, TopK answer, String text, Predicate<TopK.Site> isAffected) {
-        List<String> ids =
-                answer.sites().stream().filter(isAffected).map(TopK.Site::id).toList();
-        if (!ids.isEmpty()) {
-            warnings.add(text + formatSites(ids));
+    private static void addSiteWarning(List<String> warnings, TopK answer, String text, SiteCondition condition) {
+        if (answer.countSites(condition) > 0) {
+            warnings.add(text + formatSites(answer, condition));
         }
     }
 
     static String formatTotals(TopK answer) {
-        int siteCount = answer.sites().size();
-        return formatCount(
-                        answer.sites().stream().mapToLong(TopK.Site::watermark).sum()) + " saved events at "
-                + formatCount(siteCount) + (siteCount == 1 ? " site" : " sites");
+        int siteCount = answer.countSites() - answer.countSites(SiteCondition.EXCLUDED);
+        return formatCount(answer.sumSites().watermarkSum()) + " saved events at " + formatCount(siteCount)
+                + (siteCount == 1 ? " site" : " sites");
     }
 
     static String formatStatus(TopK answer) {
@@ -144,13 +135,8 @@ public final class RankingText {
     /** Returns the answer's status, or INCOMPLETE in place of LIVE if a site has incomplete input. */
     static String getStatusName(TopK answer) {
         boolean isIncomplete = answer.status() == TopK.Status.LIVE
-                && answer.sites().stream().anyMatch(RankingText::hasIncompleteInput);
+                && INPUT_WARNINGS.stream().anyMatch(warning -> answer.countSites(warning.condition()) > 0);
         return isIncomplete ? "INCOMPLETE" : answer.status().name();
-    }
-
-    /** Returns whether the answer can lack traffic of {@code site} even while that site is not stale. */
-    private static boolean hasIncompleteInput(TopK.Site site) {
-        return INPUT_WARNINGS.stream().anyMatch(warning -> warning.isAffected().test(site));
     }
 
     static String formatVersion(TopK answer) {
@@ -159,8 +145,7 @@ public final class RankingText {
 
     /** Returns the time from which every site's events count: the creation, or the latest start of a window. */
     static Optional<Instant> findPeriodStart(TopK answer) {
-        return Stream.concat(
-                        Stream.of(answer.createdAt()), answer.sites().stream().map(TopK.Site::windowStart))
+        return Stream.of(answer.createdAt(), answer.sumSites().windowStart())
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder());
     }
@@ -213,10 +198,11 @@ public final class RankingText {
             return "No rank is proved yet.";
         } else if (summary != null && (summary.skipped() > 0 || summary.tooOld() > 0)) {
             return describeUncountedRecords(summary);
-        } else if (answer.sites().isEmpty() && answer.excludedSites().isEmpty()) {
+        } else if (answer.countSites() == 0) {
             return "No events yet: no site has joined this ranking.";
         }
-        return answer.sites().stream().anyMatch(site -> site.first() > 1 || site.windowStart() != null)
+        SiteSummary sums = answer.sumSites();
+        return sums.maxFirst() > 1 || sums.windowStart() != null
                 ? "No events in this ranking. It counts those saved after its creation, and dated within its window."
                 : "No events yet.";
     }
@@ -249,6 +235,7 @@ public final class RankingText {
                         answer.sites().stream()
                                 .filter(site -> site.lacksEvents() || site.lostBefore() != null)
                                 .map(TopK.Site::id))
+                .distinct()
                 .toList();
     }
 
@@ -264,15 +251,24 @@ public final class RankingText {
         };
         String remedy = answer.findRemedy();
         return cause
-                + formatSites(answer.blockedBy())
+                + formatSites(answer, SiteCondition.BLOCKING)
                 + (remedy == null ? "" : " To continue, " + TerminalText.escape(remedy) + ".");
     }
 
     /** Returns the end of a sentence about the sites {@code ids}. */
     public static String formatSites(List<String> ids) {
+        return formatSites(ids, ids.size());
+    }
+
+    private static String formatSites(TopK answer, SiteCondition condition) {
+        return formatSites(answer.listSiteIds(condition), answer.countSites(condition));
+    }
+
+    /** {@code ids} are some of {@code siteCount} sites. */
+    private static String formatSites(List<String> ids, int siteCount) {
         String listed =
                 ids.stream().limit(MAX_LISTED_SITES).map(TerminalText::escape).collect(Collectors.joining(", "));
-        String rest = ids.size() > MAX_LISTED_SITES ? " and " + (ids.size() - MAX_LISTED_SITES) + " more" : "";
-        return ids.isEmpty() ? "." : " (" + listed + rest + ").";
+        int restCount = siteCount - Math.min(ids.size(), MAX_LISTED_SITES);
+        return ids.isEmpty() ? "." : " (" + listed + (restCount > 0 ? " and " + restCount + " more" : "") + ").";
     }
 }

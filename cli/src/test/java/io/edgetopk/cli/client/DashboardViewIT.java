@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.edgetopk.cli.terminal.RankingCsv;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.Section;
+import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.answer.SiteSummarizer;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -109,6 +111,30 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
         assertThat(tab.getTexts("#site-grid div")).hasSize(4000);
         assertThat(tab.getTexts("#site-rows tr:first-child td")).containsExactly("s1", "unreachable", "90 s", "10");
         tab.waitForSubstrings("#banner-text", "do not report: s1.");
+    }
+
+    @Test
+    void takesTheStatesOf4000PolledSitesFromTheSummary() throws IOException {
+        coordinator.setResponse(DEFAULT + "/prefix", createAnswerOf4000Sites(7, 0));
+        openPage(summarize(createAnswerOf4000Sites(7, 0)));
+        tab.waitForTexts(
+                "#banner-title, #total-sites, #site-legend li",
+                "Exact over the ranking's 4,000 sites",
+                "4,000 of 4,000",
+                "4,000 current");
+        assertThat(coordinator.getRequests()).contains(DEFAULT + "/current/stream?rates=true&sites=summary");
+
+        setCurrent(summarize(createAnswerOf4000Sites(8, 2)));
+        tab.waitForTexts("#total-events, #site-legend li", "32,000", "2 unreachable", "3,998 current");
+        assertThat(tab.getTexts("#site-grid div")).hasSize(4000);
+
+        ObjectNode outage = summarize(createAnswerOf4000Sites(9, 1000));
+        setCurrent(outage);
+        tab.waitForSubstrings("#banner", "Degraded: 1,000 sites are stale", "s0, s1, ", " more may be missing");
+        assertThat(RankingText.formatWarnings(convertToTopK(outage)))
+                .singleElement()
+                .asString()
+                .endsWith(" and 992 more).");
     }
 
     @Test
@@ -219,5 +245,17 @@ class DashboardViewIT extends ScriptedDashboardTestBase {
                 IntStream.range(0, siteCount)
                         .mapToObj(index -> createLostSite("s" + index, 10).put("reachable", index != 1))
                         .toArray(ObjectNode[]::new));
+    }
+
+    private static ObjectNode createAnswerOf4000Sites(long version, int lostCount) {
+        ObjectNode[] sites = IntStream.range(0, 4000)
+                .mapToObj(index ->
+                        index < lostCount ? createLostSite("s" + index, version) : createSite("s" + index, version))
+                .toArray(ObjectNode[]::new);
+        return setSites(createAnswer(version, "/a"), sites).put("status", lostCount == 0 ? "live" : "degraded");
+    }
+
+    private static ObjectNode summarize(ObjectNode answer) throws IOException {
+        return Json.MAPPER.valueToTree(SiteSummarizer.summarize(convertToTopK(answer)));
     }
 }

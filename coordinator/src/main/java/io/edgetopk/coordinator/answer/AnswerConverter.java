@@ -1,14 +1,17 @@
 package io.edgetopk.coordinator.answer;
 
+import io.edgetopk.client.api.SiteSummary;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.state.AnswerSites;
 import io.edgetopk.protocol.coordinator.state.LateAdoptions;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts an answer of the protocol to the form that readers receive. */
@@ -21,6 +24,28 @@ public final class AnswerConverter {
     }
 
     public static TopK convertAnswer(Answer answer, long createdAtMs) {
+        return convertAnswer(answer, answer.sites(), createdAtMs);
+    }
+
+    /** Returns the form with {@code sites=summary}. It creates no object for a site that is fresh and has no flag. */
+    public static TopK summarizeAnswer(Answer answer, long createdAtMs) {
+        AnswerSites sites = answer.sites();
+        long windowStartMs = Coverage.NO_WINDOW;
+        long maxFirst = 1;
+        for (int index = 0; index < sites.size(); index++) {
+            windowStartMs = Math.max(windowStartMs, sites.getWindowStartMs(index));
+            maxFirst = Math.max(maxFirst, sites.getFirst(index));
+        }
+        return SiteSummarizer.summarize(
+                convertAnswer(answer, sites.listStaleOrFlaggedSites(), createdAtMs),
+                sites.getExcludedSites().stream()
+                        .map(AnswerConverter::convertSite)
+                        .toList(),
+                sites.size() + answer.excludedSites().size(),
+                new SiteSummary(sites.sumWatermarks(), convertWindowStart(windowStartMs), maxFirst, Map.of(), 0));
+    }
+
+    private static TopK convertAnswer(Answer answer, List<Answer.Site> sites, long createdAtMs) {
         Answer.Scope scope = answer.scope();
         Answer.BlockedReason blockedReason = answer.blockedReason();
         return new TopK(
@@ -31,7 +56,7 @@ public final class AnswerConverter {
                 answer.blockedBy(),
                 blockedReason == null ? null : TopK.BlockedReason.valueOf(blockedReason.name()),
                 convertRanking(answer),
-                answer.sites().stream().map(AnswerConverter::convertSite).toList(),
+                sites.stream().map(AnswerConverter::convertSite).toList(),
                 answer.excludedSites(),
                 scope == null ? null : TopK.Scope.valueOf(scope.name()),
                 answer.total(),
@@ -51,7 +76,11 @@ public final class AnswerConverter {
         return ranking;
     }
 
-    private static TopK.Site convertSite(Answer.Site site) {
+    private static @Nullable Instant convertWindowStart(long startMs) {
+        return startMs == Coverage.NO_WINDOW ? null : Instant.ofEpochMilli(startMs);
+    }
+
+    public static TopK.Site convertSite(Answer.Site site) {
         TopK.SiteState state = TopK.SiteState.valueOf(site.state().name());
         return new TopK.Site(
                 site.id(),
@@ -62,7 +91,7 @@ public final class AnswerConverter {
                 state,
                 site.lagMs(),
                 site.first(),
-                site.windowStartMs() == Coverage.NO_WINDOW ? null : Instant.ofEpochMilli(site.windowStartMs()),
+                convertWindowStart(site.windowStartMs()),
                 site.mergedInto(),
                 site.forked() ? true : null,
                 site.clockOffsetMs() == 0 ? null : site.clockOffsetMs(),

@@ -22,11 +22,24 @@ public final class PublishedAnswer {
     private SoftReference<@Nullable TopK> cachedTopK = new SoftReference<>(null);
 
     private final Supplier<TopK> converter;
+    private final PublishedAnswer summary;
 
-    /** {@code converter} returns {@code answer} as readers receive it. */
-    public PublishedAnswer(Answer answer, Supplier<TopK> converter) {
+    /** The converters return {@code answer} as readers receive it: with all sites, and with {@code sites=summary}. */
+    public PublishedAnswer(Answer answer, Supplier<TopK> converter, Supplier<TopK> summaryConverter) {
         this.answer = answer;
         this.converter = converter;
+        summary = new PublishedAnswer(answer, summaryConverter);
+    }
+
+    private PublishedAnswer(Answer answer, Supplier<TopK> summaryConverter) {
+        this.answer = answer;
+        converter = summaryConverter;
+        summary = this;
+    }
+
+    /** Returns the same version in the form with {@code sites=summary}. */
+    public PublishedAnswer getSummary() {
+        return summary;
     }
 
     public Answer getAnswer() {

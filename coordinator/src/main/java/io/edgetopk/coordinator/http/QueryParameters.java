@@ -29,6 +29,15 @@ public final class QueryParameters {
         return Boolean.parseBoolean(text);
     }
 
+    /** Returns true for {@code sites=summary}, and false for {@code sites=all} or without the parameter. */
+    public static boolean isSummaryRequested(Request request) {
+        String text = request.getQueryParameter("sites").orElse("all");
+        if (!text.equalsIgnoreCase("all") && !text.equalsIgnoreCase("summary")) {
+            throw createBadRequest("sites='" + text + "' must be all or summary");
+        }
+        return text.equalsIgnoreCase("summary");
+    }
+
     public static Optional<Instant> getTime(Request request, String name) {
         return request.getQueryParameter(name).map(text -> parseTime(name, text));
     }

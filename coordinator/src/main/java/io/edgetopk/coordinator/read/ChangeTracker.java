@@ -28,7 +28,7 @@ final class ChangeTracker {
 
     /** Returns the change since the previous call, if keys have entered or left, or a current view has another status or scope. */
     Optional<ServerEvent> createEvent(PublishedAnswer published) {
-        TopK answer = published.getTopK();
+        TopK answer = published.getSummary().getTopK();
         List<TopK.Entry> ranking =
                 answer.ranking().subList(0, Math.min(limit, answer.ranking().size()));
         List<TopK.Entry> previous = Objects.requireNonNullElse(previousRanking, List.of());

@@ -2,8 +2,10 @@ package io.edgetopk.coordinator.read;
 
 import io.edgetopk.client.api.KeyHistory;
 import io.edgetopk.client.api.TopK;
+import io.edgetopk.coordinator.answer.AnswerConverter;
 import io.edgetopk.coordinator.answer.EncodedJson;
 import io.edgetopk.coordinator.answer.PublishedAnswer;
+import io.edgetopk.coordinator.answer.SiteSummarizer;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodHistory;
 import io.edgetopk.coordinator.http.QueryParameters;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** The stored answers over HTTP. */
 public final class HistoryApi {
@@ -57,24 +60,25 @@ public final class HistoryApi {
     }
 
     public void addRoutes(RankingRouter router) {
-        router.addRankingRoute("/history", List.of("at", "period", "limit", "key", "from", "to"), request -> {
+        router.addRankingRoute("/history", List.of("at", "period", "limit", "sites", "key", "from", "to"), request -> {
             var names = new TreeSet<String>();
             request.getQueryParameterNames().forEach(names::add);
-            if (names.contains("at") && Set.of("at", "limit").containsAll(names)) {
+            if (names.contains("at") && Set.of("at", "limit", "sites").containsAll(names)) {
                 return serveAnswer(request);
-            } else if (names.contains("period") && Set.of("period", "limit").containsAll(names)) {
+            } else if (names.contains("period")
+                    && Set.of("period", "limit", "sites").containsAll(names)) {
                 return servePeriod(request);
             } else if (names.contains("key") && Set.of("key", "from", "to").containsAll(names)) {
                 return serveKey(request);
             }
             throw QueryParameters.createBadRequest("the parameters are " + names
-                    + ", expected at=TIME or period=TIME (with limit), or key=KEY (with from and to)");
+                    + ", expected at=TIME or period=TIME (with limit and sites), or key=KEY (with from and to)");
         });
     }
 
     private RankingRouter.Responder serveAnswer(Request request) {
         Instant time = QueryParameters.getTime(request, "at").orElseThrow();
-        int limit = QueryParameters.getLimit(request);
+        UnaryOperator<TopK> reducer = createReducer(request);
         return new TimedResponder(
                 time,
                 (state, ranking) -> awaitSample(state, ranking, time)
@@ -83,7 +87,13 @@ public final class HistoryApi {
                                 404,
                                 "no_history",
                                 "ranking " + ranking.name() + " has no stored answer at or before " + time)))
-                        .thenApply(answer -> new EncodedJson(answer.limitRanking(limit)).getResponse(request)));
+                        .thenApply(answer -> new EncodedJson(reducer.apply(answer)).getResponse(request)));
+    }
+
+    private static UnaryOperator<TopK> createReducer(Request request) {
+        int limit = QueryParameters.getLimit(request);
+        boolean isSummary = QueryParameters.isSummaryRequested(request);
+        return answer -> (isSummary ? SiteSummarizer.summarize(answer) : answer).limitRanking(limit);
     }
 
     /** Completes once no later sample can become the answer at {@code time}. */
@@ -113,7 +123,7 @@ public final class HistoryApi {
                 request.getQueryParameter("period").orElseThrow().equalsIgnoreCase("last")
                         ? Optional.empty()
                         : QueryParameters.getTime(request, "period");
-        int limit = QueryParameters.getLimit(request);
+        UnaryOperator<TopK> reducer = createReducer(request);
         RankingRouter.Responder responder = (state, ranking) -> {
             if (!(ranking.view().definition().window() instanceof Window.Calendar defined)) {
                 throw QueryParameters.createBadRequest(
@@ -135,7 +145,8 @@ public final class HistoryApi {
                             404,
                             "no_history",
                             "ranking " + ranking.name() + " has no answer of the period that contains " + included)))
-                    .thenApply(answer -> new EncodedJson(answer.limitRanking(limit)).getResponse(request));
+                    .thenApply(answer ->
+                            new EncodedJson(answer.withAnswer(reducer.apply(answer.answer()))).getResponse(request));
         };
         return time.isPresent() ? responder : new TimedResponder(Instant.MAX, responder);
     }
@@ -167,15 +178,16 @@ public final class HistoryApi {
         List<KeyHistory.Point> points = new ArrayList<>(stored.points());
         if (current != null
                 && (points.isEmpty() || points.get(points.size() - 1).time().isBefore(time))) {
-            TopK.Entry ranked = current.getTopK().ranking().stream()
+            TopK answer = current.getSummary().getTopK();
+            TopK.Entry ranked = answer.ranking().stream()
                     .filter(entry -> entry.key().equals(stored.key()))
                     .findAny()
                     .orElse(null);
-            long incompleteCount = current.getTopK().sites().stream()
+            long incompleteCount = current.getAnswer().sites().listStaleOrFlaggedSites().stream()
+                    .map(AnswerConverter::convertSite)
                     .filter(TopK.Site::lacksEvents)
                     .count();
-            KeyHistory.Point.create(time, current.getTopK(), (int) incompleteCount, ranked)
-                    .ifPresent(points::add);
+            KeyHistory.Point.create(time, answer, (int) incompleteCount, ranked).ifPresent(points::add);
         }
         return new KeyHistory(stored.key(), points);
     }

@@ -4,6 +4,7 @@ import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.http.QueryParameters;
 import io.edgetopk.coordinator.http.RankingRouter;
 import io.edgetopk.coordinator.state.AppliedState;
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.transport.Metrics;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -34,6 +35,9 @@ final class KeyMetrics {
     /** By ranking name. */
     private final Map<String, TopK> answers = new HashMap<>();
 
+    /** The same versions, whose sites are complete. */
+    private final Map<String, Answer> siteAnswers = new HashMap<>();
+
     private KeyMetrics() {}
 
     /**
@@ -47,7 +51,9 @@ final class KeyMetrics {
         var instance = new KeyMetrics();
         state.rankings().forEach((name, ranking) -> {
             if (ranking.currentAnswer() != null && (names == null || names.contains(name))) {
-                instance.answers.put(name, ranking.currentAnswer().getTopK().limitRanking(limit));
+                instance.answers.put(
+                        name, ranking.currentAnswer().getSummary().getTopK().limitRanking(limit));
+                instance.siteAnswers.put(name, ranking.currentAnswer().getAnswer());
             }
         });
         checkSize(instance.answers.values());
@@ -86,6 +92,7 @@ final class KeyMetrics {
                 "edgetopk_key_share",
                 "Lower bound on the key's share of the ranking's total, from 0 to 1.",
                 "key",
+                answers,
                 (answer, series) -> answer.ranking()
                         .forEach(entry ->
                                 answer.findShare(entry.countMin()).ifPresent(share -> series.put(entry.key(), share))));
@@ -107,6 +114,7 @@ final class KeyMetrics {
                 "edgetopk_ranking_scope",
                 "1 for the scope of the current view, 0 for the others.",
                 "scope",
+                answers,
                 (answer, series) -> {
                     for (TopK.Scope scope : TopK.Scope.values()) {
                         series.put(scope.name().toLowerCase(Locale.ROOT), scope == answer.scope() ? 1 : 0);
@@ -116,13 +124,15 @@ final class KeyMetrics {
                 "edgetopk_ranking_site_excluded",
                 "1 for each site of which the current view has no event.",
                 "site",
+                siteAnswers,
                 (answer, series) -> answer.excludedSites().forEach(id -> series.put(id, 1)));
         addGauge(
                 "edgetopk_ranking_site_stale",
                 "1 for each site, unless retired, whose recent events may be missing from the current view.",
                 "site",
-                (answer, series) -> answer.sites().stream()
-                        .filter(site -> site.stale() && site.state() != TopK.SiteState.RETIRED)
+                siteAnswers,
+                (answer, series) -> answer.sites().listStaleOrFlaggedSites().stream()
+                        .filter(site -> site.stale() && site.state() != Answer.SiteState.RETIRED)
                         .forEach(site -> series.put(site.id(), 1)));
     }
 
@@ -131,13 +141,19 @@ final class KeyMetrics {
                 name,
                 help,
                 "key",
+                answers,
                 (answer, series) -> answer.ranking().forEach(entry -> series.put(entry.key(), getValue.apply(entry))));
     }
 
     /** {@code collector} adds one ranking's values, by the value of {@code label}. */
-    private void addGauge(String name, String help, String label, BiConsumer<TopK, Map<String, Number>> collector) {
+    private <T> void addGauge(
+            String name,
+            String help,
+            String label,
+            Map<String, T> sources,
+            BiConsumer<T, Map<String, Number>> collector) {
         var series = new HashMap<List<String>, Number>();
-        answers.forEach((rankingName, answer) -> {
+        sources.forEach((rankingName, answer) -> {
             var values = new HashMap<String, Number>();
             collector.accept(answer, values);
             values.forEach((labelValue, value) -> series.put(List.of(rankingName, labelValue), value));

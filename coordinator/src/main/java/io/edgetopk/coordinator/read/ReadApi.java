@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The current answers over HTTP. */
 public final class ReadApi {
-    private static final List<String> LIMIT = List.of("limit");
+    private static final List<String> ANSWER_PARAMETERS = List.of("limit", "sites");
 
     private final RankingRouter router;
     private final StreamHub streams;
@@ -35,17 +35,23 @@ public final class ReadApi {
         router.addRoute("/v1/rankings", List.of(), this::listRankings);
         router.addRoute("/v1/sites", List.of(), this::listSites);
         router.addRoute("/metrics/rankings", List.of("limit", "ranking"), this::scrapeKeys);
-        router.addRankingRoute("", LIMIT, request -> serveAnswer(request, PublishedRanking::answer));
-        router.addRankingRoute("/reachable", LIMIT, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
+        router.addRankingRoute("", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::answer));
+        router.addRankingRoute(
+                "/reachable", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
 
-        router.addRankingRoute("/prefix", LIMIT, request -> serveAnswer(request, PublishedRanking::prefixAnswer));
         router.addRankingRoute(
-                "/stream", List.of("limit", "changes"), request -> openStream(request, PublishedRanking::answer));
+                "/prefix", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::prefixAnswer));
         router.addRankingRoute(
-                "/current", List.of("limit", "rates"), request -> serveAnswer(request, selectCurrentAnswer(request)));
+                "/stream",
+                List.of("limit", "sites", "changes"),
+                request -> openStream(request, PublishedRanking::answer));
+        router.addRankingRoute(
+                "/current",
+                List.of("limit", "sites", "rates"),
+                request -> serveAnswer(request, selectCurrentAnswer(request)));
         router.addRankingRoute(
                 "/current/stream",
-                List.of("limit", "changes", "rates"),
+                List.of("limit", "sites", "changes", "rates"),
                 request -> openStream(request, selectCurrentAnswer(request)));
     }
 
@@ -87,14 +93,21 @@ public final class ReadApi {
 
     private static RankingRouter.Responder serveAnswer(
             Request request, Function<PublishedRanking, @Nullable PublishedAnswer> selector) {
-        int limit = QueryParameters.getLimit(request);
+        Function<PublishedAnswer, EncodedJson> encoder = createEncoder(request);
         return (state, ranking) -> CompletableFuture.completedFuture(
-                requireAnswer(state, selector.apply(ranking)).getEncoding(limit).getResponse(request));
+                encoder.apply(requireAnswer(state, selector.apply(ranking))).getResponse(request));
+    }
+
+    private static Function<PublishedAnswer, EncodedJson> createEncoder(Request request) {
+        int limit = QueryParameters.getLimit(request);
+        boolean isSummary = QueryParameters.isSummaryRequested(request);
+        return answer -> (isSummary ? answer.getSummary() : answer).getEncoding(limit);
     }
 
     private RankingRouter.Responder openStream(
             Request request, Function<PublishedRanking, @Nullable PublishedAnswer> selector) {
         int limit = QueryParameters.getLimit(request);
+        Function<PublishedAnswer, EncodedJson> encoder = createEncoder(request);
         boolean sendsChanges = QueryParameters.getFlag(request, "changes");
         long lastSeenVersion = request.getHeader("Last-Event-ID")
                 .filter(text -> !text.isEmpty())
@@ -115,7 +128,7 @@ public final class ReadApi {
                     : new StreamHub.Subscription(
                             ranking.name(),
                             selector,
-                            answer -> Optional.of(answer.getEncoding(limit).getEvent(answer.getVersion())),
+                            answer -> Optional.of(encoder.apply(answer).getEvent(answer.getVersion())),
                             lastSeenVersion);
             Response response = Response.ofEventStream(stream -> streams.addStream(stream, subscription));
             return CompletableFuture.completedFuture(request.acceptsGzip() ? response.withGzipEncoding() : response);

@@ -107,7 +107,9 @@ public record PublishedRanking(
         boolean hasKeyRates = !(view.definition().window() instanceof Window.Sliding);
         boolean isWeighted = view.definition().projection().weightField() != null;
         return new PublishedAnswer(
-                current.getAnswer(), () -> trend.addRates(current.getTopK(), hasKeyRates, isWeighted));
+                current.getAnswer(),
+                () -> trend.addRates(current.getTopK(), hasKeyRates, isWeighted),
+                () -> trend.addRates(current.getSummary().getTopK(), hasKeyRates, isWeighted));
     }
 
     private static @Nullable PublishedAnswer reuseOrPublish(
@@ -117,6 +119,9 @@ public record PublishedRanking(
         }
         return previous != null && previous.getVersion() == next.version()
                 ? previous
-                : new PublishedAnswer(next, () -> AnswerConverter.convertAnswer(next, createdAtMs));
+                : new PublishedAnswer(
+                        next,
+                        () -> AnswerConverter.convertAnswer(next, createdAtMs),
+                        () -> AnswerConverter.summarizeAnswer(next, createdAtMs));
     }
 }

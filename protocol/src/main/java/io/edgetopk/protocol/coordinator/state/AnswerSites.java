@@ -30,23 +30,28 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
     /** A loss before this time is outside the answer's window. */
     private final long minLossMs;
 
+    private final List<Answer.Site> excludedSites;
+
     private AnswerSites(
             SitePositions positions,
             SiteFlags[] flags,
             int[] rows,
             BitSet staleIndexes,
             long lagTimeMs,
-            long minLossMs) {
+            long minLossMs,
+            List<Answer.Site> excludedSites) {
         this.positions = positions;
         this.flags = flags;
         this.rows = rows;
         this.staleIndexes = staleIndexes;
         this.lagTimeMs = lagTimeMs;
         this.minLossMs = minLossMs;
+        this.excludedSites = excludedSites;
     }
 
-    /** Returns the sites at {@code rows}, as of {@code nowMs} on the clock of their seal times. */
-    static AnswerSites create(SitePositions positions, SiteFlags[] flags, int[] rows, long nowMs) {
+    /** Returns the sites of {@code table} but those at {@code excludedRows}, as of {@code nowMs} on the clock of their seal times. */
+    static AnswerSites create(SiteTable table, SitePositions positions, BitSet excludedRows, long nowMs) {
+        int[] rows = table.listRowsExcept(excludedRows);
         long minSealedAtMs = nowMs - Publication.MAX_FRESH_AGE_MS;
         long windowStartMs = Coverage.NO_WINDOW;
         BitSet staleIndexes = new BitSet();
@@ -59,7 +64,11 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
         }
         // While any site is fresh, a new version follows within 2 s. Otherwise this one can outlast any lag.
         long lagTimeMs = staleIndexes.cardinality() < rows.length ? nowMs : RankedSite.UNKNOWN_TIME;
-        return new AnswerSites(positions, flags, rows, staleIndexes, lagTimeMs, windowStartMs);
+        SiteFlags[] flags = table.captureFlags();
+        List<Answer.Site> excludedSites = excludedRows.stream()
+                .mapToObj(row -> createSite(table.createEmptyPosition(row), flags[row], true, -1, Long.MAX_VALUE))
+                .toList();
+        return new AnswerSites(positions, flags, rows, staleIndexes, lagTimeMs, windowStartMs, excludedSites);
     }
 
     /** {@code sites} is in order of id. */
@@ -85,7 +94,8 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
                 IntStream.range(0, sites.size()).toArray(),
                 staleIndexes,
                 0,
-                Coverage.NO_WINDOW);
+                Coverage.NO_WINDOW,
+                List.of());
     }
 
     @Override
@@ -178,6 +188,15 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
         return listSites(true);
     }
 
+    /** Describes the answer's {@link Answer#excludedSites}, as stale at watermark 0. An imported answer only names them. */
+    public List<Answer.Site> getExcludedSites() {
+        return excludedSites;
+    }
+
+    AnswerSites withExcludedSites(List<Answer.Site> sites) {
+        return new AnswerSites(positions, flags, rows, staleIndexes, lagTimeMs, minLossMs, sites);
+    }
+
     SitePositions getPositions() {
         return positions;
     }
@@ -228,8 +247,11 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
     }
 
     private Answer.Site createSite(int row, boolean isStale, long lagMs) {
-        SiteFlags siteFlags = flags[row];
-        SitePositions.Position position = positions.getRow(row);
+        return createSite(positions.getRow(row), flags[row], isStale, lagMs, minLossMs);
+    }
+
+    private static Answer.Site createSite(
+            SitePositions.Position position, SiteFlags siteFlags, boolean isStale, long lagMs, long minLossMs) {
         return new Answer.Site(
                 position.id(),
                 position.generation(),

@@ -118,8 +118,7 @@ public final class Publication {
             excludedRows.set(0, positions.ids().length);
             excludedRows.andNot(positions.provedRows());
         }
-        AnswerSites sites = AnswerSites.create(
-                positions, table.captureFlags(), table.listRowsExcept(excludedRows), context.monotonicMs());
+        AnswerSites sites = AnswerSites.create(table, positions, excludedRows, context.monotonicMs());
         nextExpiryMs = sites.findNextExpiryMs();
         // A resolution that ends while the last proof is still fresh is normal operation.
         Blockage blockage = sites.hasFreshSite() || kind == Kind.PREFIX ? null : findBlockage(table, scope);
@@ -132,7 +131,7 @@ public final class Publication {
                 blockage == null ? null : blockage.reason(),
                 proof.ranking(),
                 sites,
-                excludedRows.stream().mapToObj(row -> positions.ids()[row]).toList(),
+                sites.getExcludedSites().stream().map(Answer.Site::id).toList(),
                 proof.total(),
                 null);
         if (answer == null || !hasSameContent(next, answer)) {

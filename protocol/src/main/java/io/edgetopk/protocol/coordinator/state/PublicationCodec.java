@@ -89,6 +89,9 @@ final class PublicationCodec {
         writer.writeNullable(answer.blockedReason(), writer::writeEnum);
         writer.writeList(answer.sites(), site -> writeSite(writer, site));
         writer.writeList(answer.excludedSites(), writer::writeString);
+        if (!answer.excludedSites().isEmpty()) {
+            writer.writeList(answer.sites().getExcludedSites(), site -> writeSite(writer, site));
+        }
     }
 
     private static Answer readAnswer(BitReader reader, Proof proof) {
@@ -96,8 +99,11 @@ final class PublicationCodec {
         Answer.Status status = reader.readEnum(Answer.Status.class);
         List<String> blockedBy = reader.readList(reader::readString);
         BlockedReason reason = reader.readBoolean() ? reader.readEnum(BlockedReason.class) : null;
-        List<Answer.Site> sites = reader.readList(() -> readSite(reader));
+        AnswerSites sites = AnswerSites.of(reader.readList(() -> readSite(reader)));
         List<String> excludedIds = reader.readList(reader::readString);
+        if (!excludedIds.isEmpty()) {
+            sites = sites.withExcludedSites(reader.readList(() -> readSite(reader)));
+        }
         return new Answer(
                 version,
                 proof.k(),

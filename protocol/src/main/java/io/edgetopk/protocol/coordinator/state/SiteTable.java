@@ -219,6 +219,18 @@ final class SiteTable {
         return capturedFlags;
     }
 
+    /** Returns the position before the first event of the site's present generation. */
+    SitePositions.Position createEmptyPosition(int row) {
+        return new SitePositions.Position(
+                sites[row].getId(),
+                positions.generations()[row],
+                0,
+                RankedSite.UNKNOWN_TIME,
+                1,
+                Coverage.NO_WINDOW,
+                null);
+    }
+
     /** Returns the positions of the sites at {@code rows}, and of those merged into them. */
     SitePositions capturePositions(BitSet rows, MergedSites merged) {
         BitSet provedRows = (BitSet) rows.clone();
