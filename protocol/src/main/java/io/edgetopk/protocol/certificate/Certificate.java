@@ -137,7 +137,7 @@ public record Certificate(
     /** Returns the key's expected share of the weight that expires next. */
     public double getExpiryShare(Entry entry) {
         return entry.expiryShare() == Entry.UNKNOWN_SHARE
-                ? getEstimate(entry) / Math.max(1.0, (double) coverage.total())
+                ? getEstimate(entry) / (double) Math.max(1, coverage.total())
                 : entry.expiryShare();
     }
 

@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.codec.Distributions;
+import io.edgetopk.protocol.codec.Doubles;
 import io.edgetopk.protocol.codec.RangeCoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -143,7 +144,7 @@ final class DueCountCoder {
         double sharedError = shared == null ? 0 : (double) (shared.getError(number) + entry.getAnchorError()) / 2;
         double variance = Estimator.getExpiryVariance(entry, draft)
                 + (shared == null ? Estimator.getGrowthVariance(entry, growth) : sharedError * sharedError);
-        double deviation = Math.sqrt(variance) / grid.step();
+        double deviation = Doubles.shiftRight(Math.sqrt(variance), Long.numberOfTrailingZeros(grid.step()));
         long predictedSteps = shared == null
                 ? 0
                 : (predictCount(draft, entry, shared.getWeight(number)) - grid.estimate()) / grid.step();

@@ -24,7 +24,7 @@ public final class Entry {
     private static final int PROGRESS = 0;
     private static final int COUNT = 1;
 
-    /** From the lowest bit: the slope, the guard's level and the slack's level. Seven bits are free. */
+    /** From the lowest bit: the slope, the guard's level, the slack's level, and whether the key is a locator. Six bits are free. */
     private static final int SLOPE_AND_LEVELS = 2;
 
     /** From the lowest bit: the allowance, the sample count, the error's width, the expiry share and the dispersion. */
@@ -36,6 +36,7 @@ public final class Entry {
     private static final long SLOPE_MASK = 2 * FixedPointRatio.ONE - 1;
     private static final int GUARD_POSITION = Long.bitCount(SLOPE_MASK);
     private static final int SLACK_POSITION = GUARD_POSITION + SlackLevel.BITS;
+    private static final long LOCATOR_FLAG = 1L << (SLACK_POSITION + SlackLevel.BITS);
     private static final int LEVEL_MASK = (1 << SlackLevel.BITS) - 1;
     private static final int SAMPLE_COUNT_POSITION = 5;
     private static final int ERROR_POSITION = 8;
@@ -146,6 +147,11 @@ public final class Entry {
         return (int) (getWord(SLOPE_AND_LEVELS) >> SLACK_POSITION) & LEVEL_MASK;
     }
 
+    /** Returns {@link Key#isLocator()} without loading the key. */
+    public boolean isLocator() {
+        return (getWord(SLOPE_AND_LEVELS) & LOCATOR_FLAG) != 0;
+    }
+
     public boolean isReported() {
         return anchorProgress() != UNREPORTED;
     }
@@ -207,6 +213,7 @@ public final class Entry {
     /** Overwrites the row with that of a key without a count or a predecessor. */
     void setUnreported(int handle, int guard) {
         setWord(HANDLES, (long) handle << Integer.SIZE);
+        setWord(SLOPE_AND_LEVELS, key().isLocator() ? LOCATOR_FLAG : 0);
         setEstimate(UNREPORTED, 0, 0, 0, 1, 0);
         setDetails(UNKNOWN_SHARE, 0);
         setRule(guard, Rule.NO_PREDECESSOR, 0);
@@ -238,7 +245,11 @@ public final class Entry {
     }
 
     void setRule(int guard, int predecessor, int slack) {
-        setWord(SLOPE_AND_LEVELS, (long) slack << SLACK_POSITION | (long) guard << GUARD_POSITION | slope());
+        setWord(
+                SLOPE_AND_LEVELS,
+                (long) slack << SLACK_POSITION
+                        | (long) guard << GUARD_POSITION
+                        | (getWord(SLOPE_AND_LEVELS) & (SLOPE_MASK | LOCATOR_FLAG)));
         setWord(HANDLES, (long) handle() << Integer.SIZE | Integer.toUnsignedLong(predecessor));
     }
 

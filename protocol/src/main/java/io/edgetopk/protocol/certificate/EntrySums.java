@@ -133,7 +133,7 @@ final class EntrySums {
             long estimate = certificate.getEstimate(entry.moveTo(index));
             long guard = certificate.getGuardWidth(entry);
             long upper = certificate.getUpperBound(estimate, guard);
-            boolean isLocator = entry.key().isLocator();
+            boolean isLocator = entry.isLocator();
             int offset = FIELD_COUNT * keyIds[index];
             sums[offset + ESTIMATE] += sign * estimate;
             sums[offset + LOWER] +=
@@ -157,7 +157,7 @@ final class EntrySums {
     private void addOrderRule(IndexedCertificate indexed, Entry entry, int id, Entry predecessor, int sign) {
         Certificate certificate = indexed.certificate();
         int predecessorIndex = certificate.findIndex(entry.predecessor());
-        if (predecessorIndex < 0 || predecessor.moveTo(predecessorIndex).key().isLocator()) {
+        if (predecessorIndex < 0 || predecessor.moveTo(predecessorIndex).isLocator()) {
             return;
         }
         long leadByRule = certificate.getEstimate(predecessor)

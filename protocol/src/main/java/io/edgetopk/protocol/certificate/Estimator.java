@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.Doubles;
 import java.util.Arrays;
 import java.util.List;
 
@@ -156,26 +157,26 @@ final class Estimator {
             allowance = EXACT_REPORT_ALLOWANCE;
         } else if (elapsed > 0) {
             double driftGain =
-                    GAIN_PER_DEVIATION * Math.sqrt(Math.max(1, expected / dispersion)) * Math.max(1, tickCount);
-            double gain =
-                    Math.min(1, Math.max(Math.min(MAX_DRIFT_GAIN, driftGain), elapsed / (coverage.total() + 1.0)));
+                    GAIN_PER_DEVIATION * Math.sqrt(Doubles.max(1, expected / dispersion)) * Doubles.max(1, tickCount);
+            double gain = Doubles.min(
+                    1, Doubles.max(Doubles.min(MAX_DRIFT_GAIN, driftGain), elapsed / (coverage.total() + 1.0)));
             gain += (1 - gain) * surpriseGain;
             slope = FixedPointRatio.divide(expected + gain * residual * growthPart, (double) elapsed);
             double change = Math.abs(residual) - RATE_JUMP_DEVIATIONS * Math.sqrt(variance);
-            boolean hasJumped = change > RATE_JUMP_SHARE * Math.max(expected, expected + residual);
+            boolean hasJumped = change > RATE_JUMP_SHARE * Doubles.max(expected, expected + residual);
             allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
-                double sample = residual * residual / Math.max(1, expected + expired + Math.abs(residual));
-                dispersion = Math.max(
+                double sample = residual * residual / Doubles.max(1, expected + expired + Math.abs(residual));
+                dispersion = Doubles.max(
                         1, dispersion + (sample - dispersion) * (sampleCount == 1 ? 1 : growthPart) / sampleCount);
             }
         }
         double expiryShare = entry.expiryShare();
         if (draft.getExpiredWeight() > 0) {
             double gain = expiryShare == Entry.UNKNOWN_SHARE ? 1 : EXPIRY_GAIN + (1 - EXPIRY_GAIN) * surpriseGain;
-            expiryShare =
-                    Math.max(0, Math.min(1, (expired - gain * residual * (1 - growthPart)) / draft.getExpiredWeight()));
+            expiryShare = Doubles.max(
+                    0, Doubles.min(1, (expired - gain * residual * (1 - growthPart)) / draft.getExpiredWeight()));
         }
         entry.setEstimate(coverage.progress(), count, slope, allowance, (float) dispersion, sampleCount);
         entry.setDetails(expiryShare, error);
@@ -212,7 +213,7 @@ final class Estimator {
         double expired = draft.getExpectedExpiry(entry);
         double meanShare = FixedPointRatio.toDouble(draft.expiredShare()) * draft.getEstimate(entry);
         double rateError = (entry.expiryShare() == Entry.UNKNOWN_SHARE ? UNKNOWN_EXPIRY_ERROR : EXPIRY_ERROR) * expired;
-        return Math.max(expired, MIN_EXPIRY_NOISE * meanShare) * entry.dispersion() + rateError * rateError;
+        return Doubles.max(expired, MIN_EXPIRY_NOISE * meanShare) * entry.dispersion() + rateError * rateError;
     }
 
     /** Returns {@code digest} extended by {@code value}. Every bit of the result depends on every bit of both. */

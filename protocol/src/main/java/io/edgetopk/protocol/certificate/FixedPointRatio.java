@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.certificate;
 
+import io.edgetopk.protocol.codec.Doubles;
+
 /** Ratios in 0..1 in fixed point. Both ends of a link use these functions, so they round alike. */
 public final class FixedPointRatio {
     private static final int FRACTION_BITS = 48;
@@ -19,6 +21,6 @@ public final class FixedPointRatio {
 
     /** Returns {@code count / total}, limited to {@code 0..ONE}, or 0 if {@code total} is 0. */
     public static long divide(double count, double total) {
-        return total <= 0 ? 0 : (long) (Math.max(0, Math.min(1, count / total)) * ONE);
+        return total <= 0 ? 0 : (long) (Doubles.max(0, Doubles.min(1, count / total)) * ONE);
     }
 }

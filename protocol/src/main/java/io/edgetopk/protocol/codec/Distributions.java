@@ -46,7 +46,7 @@ public final class Distributions {
     public static long codeNormal(RangeCoder coder, long value, double deviation) {
         int shift = Math.max(0, Math.min(60, Math.getExponent(2 * deviation / MAX_DEVIATION)));
         long centered = value + (1L << shift >> 1);
-        FrequencyTable table = selectTable(NORMAL, MIN_DEVIATION, deviation / (1L << shift));
+        FrequencyTable table = selectTable(NORMAL, MIN_DEVIATION, Doubles.shiftRight(deviation, shift));
         long high = BitReader.fromZigzag(codeSymbol(coder, table, BitWriter.toZigzag(centered >> shift)));
         return (high << shift | coder.codeBits(centered, shift)) - (1L << shift >> 1);
     }
@@ -67,7 +67,7 @@ public final class Distributions {
     }
 
     private static int getClass(float parameter) {
-        return Float.floatToIntBits(parameter) >> CLASS_SHIFT;
+        return Float.floatToRawIntBits(parameter) >> CLASS_SHIFT;
     }
 
     private static FrequencyTable[] createTables(float min, float max, DoubleFunction<FrequencyTable> factory) {
