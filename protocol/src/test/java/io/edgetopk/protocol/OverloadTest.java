@@ -86,7 +86,7 @@ class OverloadTest {
     @Test
     void largeSnapshotHasSmallChunksAndIsRestored() {
         cluster.runFor(60_000);
-        assertThat(cluster.coordinator.captureSnapshot().get())
+        assertThat(cluster.coordinator.captureSnapshot())
                 .hasSizeGreaterThan(20)
                 .allMatch(chunk -> chunk.length < 1 << 20);
         cluster.failOver();

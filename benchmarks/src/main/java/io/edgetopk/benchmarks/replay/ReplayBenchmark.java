@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -26,7 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -184,7 +185,7 @@ public final class ReplayBenchmark implements Callable<Integer> {
         Map<Integer, String> names = new HashMap<>();
         replica.getCatalog().listRankings().forEach(ranking -> names.put(ranking.id(), ranking.name()));
         return batch.updates().stream()
-                .flatMap(update -> update instanceof io.edgetopk.protocol.coordinator.log.Command.Certify certify
+                .flatMap(update -> update instanceof Certify certify
                         ? certify.certificates().stream()
                                 .filter(next -> names.containsKey(next.rankingId()))
                                 .flatMap(next -> replica
@@ -210,10 +211,11 @@ public final class ReplayBenchmark implements Callable<Integer> {
     }
 
     private void measureSnapshot(CoordinatorProtocol replica) {
+        replica.captureSnapshot().forEach(chunk -> {}); // Compiles the encoder, as earlier snapshots have in a server.
         long startNanos = System.nanoTime();
-        Supplier<List<byte[]>> captured = replica.captureSnapshot();
+        Stream<byte[]> captured = replica.captureSnapshot();
         long capturedNanos = System.nanoTime();
-        List<byte[]> chunks = captured.get();
+        List<byte[]> chunks = captured.toList();
         long encodedNanos = System.nanoTime();
         ByteArrayOutputStream joined = new ByteArrayOutputStream();
         chunks.forEach(joined::writeBytes);

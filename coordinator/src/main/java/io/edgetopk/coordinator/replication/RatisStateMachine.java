@@ -4,16 +4,14 @@ import io.edgetopk.coordinator.replication.SnapshotStore.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -39,15 +37,6 @@ final class RatisStateMachine extends BaseStateMachine {
     private static final byte FORMAT_VERSION = 1;
     private static final int ENTRY_HEADER_BYTES = 1 + 2 * Long.BYTES;
 
-    /** What Ratis stores and caches for an entry beside its payload, with the commit marker that follows it. */
-    private static final int ENTRY_OVERHEAD_BYTES = 512;
-
-    /** Bounds the time that a restart spends on replaying the log, which takes several times longer in a new JVM. */
-    private static final long MAX_REPLAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-    /** A large state raises that bound, so that snapshots cost at most this share of the time spent on entries. */
-    private static final int MAX_SNAPSHOT_COST_PERCENT = 10;
-
     private static final Logger SNAPSHOT_LOG = LoggerFactory.getLogger(SnapshotStore.class);
 
     private final SnapshotStore storage = new SnapshotStore();
@@ -55,13 +44,10 @@ final class RatisStateMachine extends BaseStateMachine {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("snapshot", true));
     private final NavigableMap<Long, CompletableFuture<Void>> indexWaiters = new ConcurrentSkipListMap<>();
     private final ReplicatedStateMachine delegate;
-    private final long snapshotThresholdBytes;
+    private final SnapshotSchedule schedule;
     private final Runnable requestSnapshot;
     private final LongConsumer markCommitted;
     private Future<?> pendingSnapshot = CompletableFuture.completedFuture(null);
-    private long bytesSinceSnapshot;
-    private long applyNanosSinceSnapshot;
-    private volatile long replayLimitNanos = MAX_REPLAY_NANOS;
     private volatile long scheduledSnapshotIndex = Long.MAX_VALUE;
     private volatile long lastCommandIndex = -1;
     private volatile long originEpochMs;
@@ -75,7 +61,7 @@ final class RatisStateMachine extends BaseStateMachine {
             LongConsumer markCommitted) {
         this.markCommitted = markCommitted;
         this.delegate = delegate;
-        this.snapshotThresholdBytes = snapshotThresholdBytes;
+        schedule = new SnapshotSchedule(snapshotThresholdBytes);
         this.requestSnapshot = requestSnapshot;
     }
 
@@ -201,32 +187,23 @@ final class RatisStateMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         completeIndexWaiters();
 
-        bytesSinceSnapshot += command.length + ENTRY_OVERHEAD_BYTES;
-        applyNanosSinceSnapshot += System.nanoTime() - startNanos;
-        boolean isSnapshotDue = bytesSinceSnapshot > snapshotThresholdBytes
-                || applyNanosSinceSnapshot > replayLimitNanos
-                || entry.getIndex() >= scheduledSnapshotIndex;
-        if (isSnapshotDue
+        schedule.addEntry(command.length, System.nanoTime() - startNanos);
+        if ((schedule.isDue() || entry.getIndex() >= scheduledSnapshotIndex)
                 && pendingSnapshot.isDone()
                 && delegate.findImportReason().isEmpty()) {
             scheduledSnapshotIndex = Long.MAX_VALUE;
-            bytesSinceSnapshot = 0;
-            applyNanosSinceSnapshot = 0;
-            Supplier<List<byte[]>> state = delegate.captureSnapshot();
+            schedule.handleCaptured();
+            Stream<byte[]> state = delegate.captureSnapshot();
             pendingSnapshot = snapshotThread.submit(() -> writeSnapshot(TermIndex.valueOf(entry), state));
         }
         return reply;
     }
 
-    private void writeSnapshot(TermIndex lastEntry, Supplier<List<byte[]>> capturedState) {
+    private void writeSnapshot(TermIndex lastEntry, Stream<byte[]> capturedState) {
         try {
-            long startNanos = System.nanoTime();
-            List<byte[]> chunks = capturedState.get();
-            long encodeNanos = System.nanoTime() - startNanos;
-            replayLimitNanos = Math.max(MAX_REPLAY_NANOS, encodeNanos * 100 / MAX_SNAPSHOT_COST_PERCENT);
-            storage.stageAndSync(lastEntry, originEpochMs, chunks);
+            schedule.handleWritten(storage.stageAndSync(lastEntry, originEpochMs, capturedState));
             requestSnapshot.run();
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             SNAPSHOT_LOG.error("Cannot write a snapshot, so the log is not purged: {}", e.toString());
         } catch (RuntimeException | Error e) {
             delegate.handleFatalError(e);

@@ -13,7 +13,7 @@ import javax.net.ssl.TrustManager;
  * @param peers the Raft address (HOST:PORT) of every replica by id, this one included. Once the log holds a
  *     membership, that decides who is a member, and these addresses override the stored ones.
  * @param electionTimeoutMs the silence after which the first follower starts an election
- * @param snapshotThresholdBytes log growth after which a snapshot is taken
+ * @param snapshotThresholdBytes the log may grow by this much between snapshots, and by as much again for each 16 MiB of the last one
  * @param trustManager accepts the certificates of coordinators only
  */
 public record ReplicaSettings(

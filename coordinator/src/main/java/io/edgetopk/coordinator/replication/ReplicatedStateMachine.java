@@ -1,8 +1,7 @@
 package io.edgetopk.coordinator.replication;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The deterministic state that a {@link RaftReplica} replicates.
@@ -20,8 +19,8 @@ public interface ReplicatedStateMachine {
      */
     Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command);
 
-    /** Fixes the current state. The result encodes it in consecutive chunks later, on another thread, while commands are applied. */
-    Supplier<List<byte[]>> captureSnapshot();
+    /** Fixes the current state, as consecutive chunks. Another thread consumes them, and so encodes them, while commands are applied. */
+    Stream<byte[]> captureSnapshot();
 
     void restoreSnapshot(long logIndex, byte[] snapshot);
 

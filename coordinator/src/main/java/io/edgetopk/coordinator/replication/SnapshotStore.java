@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +14,10 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -47,6 +48,9 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     /** The state after {@code lastEntry}, in the log that began at {@code originEpochMs}. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Snapshot(TermIndex lastEntry, long originEpochMs, byte[] state) {}
+
+    /** What a snapshot took, without its sync. */
+    record Cost(long byteCount, long durationNanos) {}
 
     private record Staged(TermIndex lastEntry, MD5Hash digest) {}
 
@@ -151,8 +155,10 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         FileUtils.deleteFully(installationDirectory);
     }
 
-    synchronized void stageAndSync(TermIndex lastEntry, long originEpochMs, List<byte[]> stateChunks)
+    /** Writes each chunk as soon as it is encoded, so that the snapshot is never in memory as a whole. */
+    synchronized Cost stageAndSync(TermIndex lastEntry, long originEpochMs, Stream<byte[]> stateChunks)
             throws IOException {
+        long startNanos = System.nanoTime();
         staged = null;
         Path file = Objects.requireNonNull(stagingFile);
         byte[] header = ByteBuffer.allocate(HEADER_BYTES)
@@ -162,15 +168,21 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         MessageDigest digest = MD5FileUtil.newMD5();
         try (var output = new DigestOutputStream(Files.newOutputStream(file), digest)) {
             output.write(header);
-            for (byte[] chunk : stateChunks) {
-                output.write(chunk);
-            }
-        } catch (IOException e) {
+            stateChunks.forEach(chunk -> {
+                try {
+                    output.write(chunk);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (IOException | UncheckedIOException e) {
             Files.deleteIfExists(file); // It may have filled the disk.
             throw e;
         }
+        Cost cost = new Cost(Files.size(file), System.nanoTime() - startNanos);
         FileSync.syncPath(file);
         staged = new Staged(lastEntry, MD5Hash.newInstance(digest.digest()));
+        return cost;
     }
 
     /** Makes the staged snapshot the latest, unless there is a newer one, and returns its index or -1. */

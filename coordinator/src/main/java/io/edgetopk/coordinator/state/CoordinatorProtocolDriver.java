@@ -131,11 +131,10 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     @Override
-    public Supplier<List<byte[]>> captureSnapshot() {
-        Supplier<List<byte[]>> protocolChunks = callAndWait(protocol::captureSnapshot);
+    public Stream<byte[]> captureSnapshot() {
+        Stream<byte[]> protocolChunks = callAndWait(protocol::captureSnapshot);
         AppliedState state = recentStates.getLatest();
-        return () -> Stream.concat(Stream.of(TrendSnapshot.encodeTrends(state)), protocolChunks.get().stream())
-                .toList();
+        return Stream.concat(Stream.of(state).map(TrendSnapshot::encodeTrends), protocolChunks);
     }
 
     @Override

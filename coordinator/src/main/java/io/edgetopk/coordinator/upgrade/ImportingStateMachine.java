@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -120,7 +121,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public Supplier<List<byte[]>> captureSnapshot() {
+    public Stream<byte[]> captureSnapshot() {
         return live.captureSnapshot();
     }
 

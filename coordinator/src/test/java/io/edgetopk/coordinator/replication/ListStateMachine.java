@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Appends each command to a list, refuses one that is already in it, and ignores the empty barrier command. */
 final class ListStateMachine implements ReplicatedStateMachine {
@@ -34,13 +34,10 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public Supplier<List<byte[]>> captureSnapshot() {
-        List<String> captured = List.copyOf(values);
-        return () -> {
-            byte[] bytes = String.join("\n", captured).getBytes(UTF_8);
-            int middle = bytes.length / 2;
-            return List.of(Arrays.copyOf(bytes, middle), Arrays.copyOfRange(bytes, middle, bytes.length));
-        };
+    public Stream<byte[]> captureSnapshot() {
+        byte[] bytes = String.join("\n", values).getBytes(UTF_8);
+        int middle = bytes.length / 2;
+        return Stream.of(Arrays.copyOf(bytes, middle), Arrays.copyOfRange(bytes, middle, bytes.length));
     }
 
     @Override

@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,7 +160,7 @@ class ImportingStateMachineTest {
         }
 
         @Override
-        public Supplier<List<byte[]>> captureSnapshot() {
+        public Stream<byte[]> captureSnapshot() {
             return protocol.captureSnapshot();
         }
 

@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
-
 import io.edgetopk.protocol.Locators;
 import java.util.ArrayList;
 import java.util.Collection;

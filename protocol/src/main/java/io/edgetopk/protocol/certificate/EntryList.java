@@ -1,16 +1,17 @@
 package io.edgetopk.protocol.certificate;
 
-import java.util.Iterator;
-
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.IntColumnCodec;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
     private final Key[] keys;
     private final int capacityUnits;
     private final RowPool pool;
-    private final AtomicInteger referenceCount = new AtomicInteger(1);
+    private int referenceCount = 1;
 
     /** Null once it is recycled, or has passed to the result of {@link #splice}. */
     private long @Nullable [] words;
@@ -58,6 +59,39 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
             list.get(index).copyFrom(entries.get(index));
         }
         return list;
+    }
+
+    /** Reads what {@link #writeRows} has written for a list of {@code keys}. The file's checksum vouches for the values. */
+    static EntryList readRows(BitReader reader, Key[] keys, RowPool pool) {
+        EntryList list = create(keys, pool);
+        long[] buffer = list.getWords();
+        int[] lowHalves = new int[keys.length];
+        int[] highHalves = new int[keys.length];
+        for (int offset = 0; offset < Entry.WORD_COUNT; offset++) {
+            IntColumnCodec.readColumn(reader, lowHalves);
+            IntColumnCodec.readColumn(reader, highHalves);
+            for (int index = 0; index < keys.length; index++) {
+                buffer[Entry.WORD_COUNT * index + offset] =
+                        (long) highHalves[index] << Integer.SIZE | Integer.toUnsignedLong(lowHalves[index]);
+            }
+        }
+        return list;
+    }
+
+    /** Writes each half of each word of a row as a column, so the layout of {@link Entry} is part of the stored formats. */
+    void writeRows(BitWriter writer) {
+        long[] buffer = getWords();
+        int[] lowHalves = new int[keys.length];
+        int[] highHalves = new int[keys.length];
+        for (int offset = 0; offset < Entry.WORD_COUNT; offset++) {
+            for (int index = 0; index < keys.length; index++) {
+                long word = buffer[Entry.WORD_COUNT * index + offset];
+                lowHalves[index] = (int) word;
+                highHalves[index] = (int) (word >> Integer.SIZE);
+            }
+            IntColumnCodec.writeColumn(writer, lowHalves);
+            IntColumnCodec.writeColumn(writer, highHalves);
+        }
     }
 
     @Override
@@ -164,14 +198,14 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return new EntryList(newKeys, newUnits, pool, target);
     }
 
-    void retain() {
-        if (pool.isRecycling() && referenceCount.getAndIncrement() <= 0) {
+    synchronized void retain() {
+        if (pool.isRecycling() && referenceCount++ <= 0) {
             throw createRecycledException();
         }
     }
 
-    void release() {
-        if (pool.isRecycling() && referenceCount.decrementAndGet() <= 0) {
+    synchronized void release() {
+        if (pool.isRecycling() && --referenceCount <= 0) {
             long[] buffer = getWords();
             words = null;
             pool.recycleBuffer(buffer);

@@ -1,9 +1,20 @@
 package io.edgetopk.protocol.certificate;
 
+import io.edgetopk.protocol.Locators;
+import java.util.List;
+
 /** A certificate with the {@link KeyTable} id of each entry. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
 public record IndexedCertificate(Certificate certificate, int[] keyIds) {
     static final IndexedCertificate EMPTY = new IndexedCertificate(Certificate.EMPTY, new int[0]);
+
+    /** Returns {@code certificates} with the ids of a table of their own. */
+    public static List<IndexedCertificate> indexAll(List<Certificate> certificates, Locators locators) {
+        KeyTable keys = new KeyTable(locators);
+        return certificates.stream()
+                .map(certificate -> EMPTY.replaceWith(certificate, keys))
+                .toList();
+    }
 
     /** Moves this certificate's ids to {@code next}. A diff keeps the order of the keys, so only new ones are looked up. */
     @SuppressWarnings("ReferenceEquality") // An equal key in another instance only costs a lookup.

@@ -44,7 +44,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -356,12 +355,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     public byte[] createSnapshot() {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        captureSnapshot().get().forEach(snapshot::writeBytes);
+        captureSnapshot().forEach(snapshot::writeBytes);
         return snapshot.toByteArray();
     }
 
-    /** Fixes a snapshot of the current state, and leaves most of its encoding to one call of the result on any thread. */
-    public Supplier<List<byte[]>> captureSnapshot() {
+    /** Fixes a snapshot of the current state, as consecutive chunks. They are encoded while any thread consumes them. */
+    public Stream<byte[]> captureSnapshot() {
         return SnapshotCodec.startEncoding(state);
     }
 

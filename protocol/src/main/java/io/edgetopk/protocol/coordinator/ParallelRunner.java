@@ -12,16 +12,16 @@ public interface ParallelRunner {
         }
 
         @Override
-        public int getThreadCount() {
-            return 1;
+        public boolean isSerial() {
+            return true;
         }
     };
 
     /** Returns when all tasks have ended and their writes are visible, or throws the failure of one. */
     void runAll(List<Runnable> tasks);
 
-    /** Returns how many tasks can run at once. No result may depend on it. */
-    default int getThreadCount() {
-        return Runtime.getRuntime().availableProcessors();
+    /** Returns true if dividing work among tasks gains nothing. No result may depend on it. */
+    default boolean isSerial() {
+        return false;
     }
 }

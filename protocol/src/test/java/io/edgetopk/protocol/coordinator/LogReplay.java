@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Checks that replicas derive the same state from one log, with any threads and from a snapshot of any entry. */
 public final class LogReplay {
@@ -38,10 +38,10 @@ public final class LogReplay {
                         .as("the snapshot after %s", stamp)
                         .isEqualTo(fields[4]);
             }
-            Supplier<List<byte[]>> captured = replica.captureSnapshot();
+            Stream<byte[]> captured = replica.captureSnapshot();
             delayedChecks.add(() -> {
                 ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-                captured.get().forEach(snapshot::writeBytes);
+                captured.forEach(snapshot::writeBytes);
                 assertThat(GoldenFile.formatChecksum(snapshot.toByteArray()))
                         .as("the snapshot that was captured after %s, and encoded later", stamp)
                         .isEqualTo(fields[4]);

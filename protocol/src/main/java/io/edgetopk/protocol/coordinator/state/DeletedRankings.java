@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.IndexedCertificate;
 import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 
 /**
  * The certificates of the rankings that have just been deleted. A frame codes its rankings together, so those that are in
@@ -63,7 +64,7 @@ public final class DeletedRankings {
     }
 
     /** See {@link RankingSnapshotCodec#startEncoding}. */
-    Supplier<List<byte[]>> startEncoding() {
+    SnapshotCodec.Section startEncoding(Locators locators) {
         BitWriter writer = new BitWriter();
         List<Certificate> certificates = new ArrayList<>();
         writer.writeList(rankings.entrySet(), entry -> {
@@ -77,7 +78,8 @@ public final class DeletedRankings {
             });
         });
         certificates.forEach(Certificate::retainEntries);
-        return () -> RankingSnapshotCodec.encodeCertificates(writer, certificates);
+        return sink -> RankingSnapshotCodec.encodeCertificates(
+                writer, IndexedCertificate.indexAll(certificates, locators), sink);
     }
 
     void readSnapshot(BitReader reader) {

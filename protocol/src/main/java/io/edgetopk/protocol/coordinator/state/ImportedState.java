@@ -80,7 +80,7 @@ public record ImportedState(
         rankings.forEach((id, ranking) -> restoreRanking(state, state.rankings.get(id), ranking));
         catalog.sites().values().forEach(entry -> restoreMerge(state, entry));
         state.sites.hasChanges = true; // The first entry dates the retirements, and finishes the merges.
-        return SnapshotCodec.startEncoding(state).get();
+        return SnapshotCodec.startEncoding(state).toList();
     }
 
     private static void restoreSite(ReplicatedState state, Site imported) {
@@ -149,9 +149,9 @@ public record ImportedState(
                 RankedSite ranked = new RankedSite(site, ranking);
                 ranked.streamId = stream.id();
                 ranked.sequence = stream.sequence();
-                ranked.certificate = stream.certificate();
                 ranked.retiredAtMs = stream.retiredAtMs();
                 ranking.sites.put(site.id, ranked);
+                ranking.setCertificate(ranked, stream.certificate());
                 if (site.isRetired() && stream.retiredAtMs() != RankedSite.NOT_RETIRED) {
                     // The site can have left another ranking earlier, by losing its labels.
                     long knownMs = site.endedAtMs == SiteEntry.NOT_ENDED ? Long.MIN_VALUE : site.endedAtMs;
@@ -160,7 +160,7 @@ public record ImportedState(
             }
         }
         ranking.entryShare = imported.entryShare();
-        ranking.dormantKeys = imported.dormantKeys();
+        ranking.restoreDormantKeys(imported.dormantKeys());
         ranking.needsVerification = true;
         ranking.publication.importAnswer(imported.answer());
         ranking.reachablePublication.importAnswer(imported.reachableAnswer());

@@ -1,15 +1,20 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
+import io.edgetopk.protocol.certificate.IndexedCertificate;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import io.edgetopk.protocol.codec.IntColumnCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,85 +31,109 @@ final class RankingSnapshotCodec {
     private RankingSnapshotCodec() {}
 
     /**
-     * Appends the mutable state to {@code writer} now. The certificates are most of the work, so they are only retained. One
-     * call of the result adds them, on any thread, and returns all of the writer's content in consecutive chunks.
+     * Appends the mutable state to {@code writer} now. The certificates are most of the work, so they are only retained. The
+     * result adds them while it is consumed, and has all of the writer's content.
      */
-    static Supplier<List<byte[]>> startEncoding(BitWriter writer, RankingState ranking) {
+    static SnapshotCodec.Section startEncoding(BitWriter writer, RankingState ranking) {
         Consumer<BitWriter> answers = ranking.captureAnswers();
-        List<Certificate> certificates =
-                ranking.sites.values().stream().map(site -> site.certificate).toList();
-        certificates.forEach(Certificate::retainEntries);
+        List<IndexedCertificate> certificates = ranking.sites.keySet().stream()
+                .map(ranking.getVerifier()::getCertificate)
+                .toList();
+        certificates.forEach(indexed -> indexed.certificate().retainEntries());
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
-        return () -> {
+        return sink -> {
             answers.accept(writer);
-            ChunkWriter chunks = new ChunkWriter(writer);
+            ChunkWriter chunks = new ChunkWriter(writer, sink);
             dormantKeys.accept(chunks::getWriter);
             writeCertificates(chunks, certificates);
-            return chunks.finish();
+            chunks.finish();
         };
     }
 
     /** Reads into {@code ranking}, which has its sites already. */
     static void readRanking(BitReader reader, RankingState ranking, RowPool pool) {
         ranking.readAnswers(reader);
-        ranking.dormantKeys = DormantKeys.readSnapshot(reader);
+        ranking.restoreDormantKeys(DormantKeys.readSnapshot(reader));
         Iterator<Certificate> certificates =
                 readCertificates(reader, ranking.sites.size(), pool).iterator();
-        ranking.sites.values().forEach(site -> site.certificate = certificates.next());
+        for (RankedSite site : ranking.sites.values()) {
+            ranking.setCertificate(site, certificates.next());
+            site.certificate.releaseEntries();
+        }
     }
 
-    /** Appends {@code certificates} to {@code writer}, releases their entries, and returns all of its content in consecutive chunks. */
-    static List<byte[]> encodeCertificates(BitWriter writer, List<Certificate> certificates) {
-        ChunkWriter chunks = new ChunkWriter(writer);
+    /** Appends {@code certificates} to {@code writer}, releases their entries, and passes all of its content to {@code sink}. */
+    static void encodeCertificates(BitWriter writer, List<IndexedCertificate> certificates, Consumer<byte[]> sink) {
+        ChunkWriter chunks = new ChunkWriter(writer, sink);
         writeCertificates(chunks, certificates);
-        return chunks.finish();
+        chunks.finish();
     }
 
     static List<Certificate> readCertificates(BitReader reader, int certificateCount, RowPool pool) {
         List<Key> keys = reader.readList(reader::readKey);
         List<Certificate> certificates = new ArrayList<>();
         while (certificates.size() < certificateCount) {
-            certificates.add(CertificateCodec.readCertificate(
-                    reader, () -> keys.get(reader.readInt("key index", 0, keys.size() - 1)), pool));
+            int[] numbers = new int[reader.readInt("entry count", 0, 2 * Limits.MAX_CAPACITY)];
+            IntColumnCodec.readColumn(reader, numbers);
+            Key[] entryKeys = new Key[numbers.length];
+            Arrays.setAll(
+                    entryKeys, index -> keys.get((int) checkRange("key number", numbers[index], 1, keys.size()) - 1));
+            certificates.add(CertificateCodec.readWithoutKeys(reader, entryKeys, pool));
         }
         return certificates;
     }
 
-    private static void writeCertificates(ChunkWriter chunks, List<Certificate> certificates) {
-        Object2IntMap<Key> keyIndexes = new Object2IntLinkedOpenHashMap<>();
-        for (Certificate certificate : certificates) {
-            certificate.getKeys().forEach(key -> keyIndexes.putIfAbsent(key, keyIndexes.size()));
+    /** Numbers the keys by their first use, because their ids differ between replicas. */
+    private static void writeCertificates(ChunkWriter chunks, List<IndexedCertificate> certificates) {
+        List<Key> keys = new ArrayList<>();
+        // By id: the key's number, which starts at 1, or 0.
+        IntArrayList numbers = new IntArrayList();
+        for (IndexedCertificate indexed : certificates) {
+            int[] keyIds = indexed.keyIds();
+            for (int index = 0; index < keyIds.length; index++) {
+                while (numbers.size() <= keyIds[index]) {
+                    numbers.add(0);
+                }
+                if (numbers.getInt(keyIds[index]) == 0) {
+                    keys.add(indexed.certificate().getKeys().get(index));
+                    numbers.set(keyIds[index], keys.size());
+                }
+            }
         }
-        chunks.getWriter().writeUnsigned(keyIndexes.size());
-        keyIndexes.keySet().forEach(key -> chunks.getWriter().writeKey(key));
-        for (Certificate certificate : certificates) {
+        chunks.getWriter().writeUnsigned(keys.size());
+        keys.forEach(key -> chunks.getWriter().writeKey(key));
+        for (IndexedCertificate indexed : certificates) {
             BitWriter writer = chunks.getWriter();
-            CertificateCodec.writeCertificate(writer, certificate, key -> writer.writeUnsigned(keyIndexes.getInt(key)));
-            certificate.releaseEntries();
+            int[] entryNumbers = new int[indexed.keyIds().length];
+            Arrays.setAll(entryNumbers, index -> numbers.getInt(indexed.keyIds()[index]));
+            writer.writeUnsigned(entryNumbers.length);
+            IntColumnCodec.writeColumn(writer, entryNumbers);
+            CertificateCodec.writeWithoutKeys(writer, indexed.certificate());
+            indexed.certificate().releaseEntries();
         }
     }
 
     /** Splits a bit stream into chunks, at byte boundaries. */
     private static final class ChunkWriter {
-        private final List<byte[]> chunks = new ArrayList<>();
+        private final Consumer<byte[]> sink;
         private BitWriter writer;
 
-        ChunkWriter(BitWriter writer) {
+        ChunkWriter(BitWriter writer, Consumer<byte[]> sink) {
+            this.sink = sink;
             this.writer = writer;
         }
 
         /** Returns the writer for the next value. Earlier results must no longer be used. */
         BitWriter getWriter() {
             if (writer.getByteCount() > CHUNK_BYTES && writer.getPaddingWidth() == 0) {
-                chunks.add(writer.toByteArray());
+                sink.accept(writer.toByteArray());
                 writer = new BitWriter();
             }
             return writer;
         }
 
-        List<byte[]> finish() {
-            chunks.add(writer.toByteArray());
-            return chunks;
+        void finish() {
+            sink.accept(writer.toByteArray());
         }
     }
 }

@@ -78,7 +78,7 @@ public final class RankingState {
     DormantKeys dormantKeys = new DormantKeys();
     private Locators locators;
 
-    /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
+    /** Kept only to save work. It is derived from the certificates, {@link #dormantKeys} and {@link #locators}. */
     private @Nullable Verifier cachedVerifier;
 
     private final SiteTable table;
@@ -117,6 +117,11 @@ public final class RankingState {
 
     public DormantKeys getDormantKeys() {
         return dormantKeys;
+    }
+
+    void restoreDormantKeys(DormantKeys restored) {
+        dormantKeys = restored;
+        cachedVerifier = null;
     }
 
     public boolean needsVerification() {
@@ -184,8 +189,6 @@ public final class RankingState {
 
     /** Derives what a snapshot omits. */
     void finishRestore(CoordinatorSettings settings) {
-        entryCount = sumOverCertificates(certificate -> certificate.entries().size());
-        capacityUnits = sumOverCertificates(Certificate::getCapacityUnits);
         verifyScopes(settings);
     }
 
@@ -208,8 +211,8 @@ public final class RankingState {
                 .sum();
     }
 
-    /** The site holds one reference to the entries of its certificate. */
-    private void setCertificate(RankedSite site, Certificate next) {
+    /** The only way to change a site's certificate, which the verifier must follow. The site holds one reference to its entries. */
+    void setCertificate(RankedSite site, Certificate next) {
         entryCount += next.entries().size() - site.certificate.entries().size();
         capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
         next.retainEntries();

@@ -1,10 +1,5 @@
 package io.edgetopk.protocol.coordinator.state;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.HashMap;
-import java.util.Objects;
-
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.certificate.Certificate;
@@ -15,12 +10,15 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +32,10 @@ final class ReportApplier {
     private static final int MAX_TASK_COUNT = 16;
 
     /**
-     * Reports are decoded and stored in chunks, so that each reuses the buffers that the last has replaced. A chunk has one
-     * report, and about this many entries for each further thread.
+     * Reports are decoded and stored in chunks of about this many entries, so that each reuses the buffers that the last has
+     * replaced. Without threads, a chunk is one report.
      */
-    private static final int CHUNK_ENTRIES_PER_THREAD = 1 << 15;
+    private static final int CHUNK_ENTRY_COUNT = 1 << 18;
 
     /** One report, with what it extends and what it gives. */
     private static final class PendingReport {
@@ -148,8 +146,8 @@ final class ReportApplier {
     }
 
     void applyReports() {
-        int taskCount = Math.min(MAX_TASK_COUNT, runner.getThreadCount());
-        long chunkEntryCount = (long) CHUNK_ENTRIES_PER_THREAD * (taskCount - 1);
+        int taskCount = runner.isSerial() ? 1 : MAX_TASK_COUNT;
+        long chunkEntryCount = runner.isSerial() ? 0 : CHUNK_ENTRY_COUNT;
         List<DiffDecoder> decoders = Stream.generate(() -> new DiffDecoder(state.rowPool))
                 .limit(Math.min(taskCount, reports.size()))
                 .toList();
@@ -173,17 +171,19 @@ final class ReportApplier {
 
     /** Each task takes the next report when it is free, because reports differ in size. */
     private void decodeReports(List<PendingReport> chunk, List<DiffDecoder> decoders) {
-        AtomicInteger nextIndex = new AtomicInteger();
+        Iterator<PendingReport> remaining = chunk.iterator();
         runner.runAll(decoders.stream()
                 .limit(chunk.size())
                 .<Runnable>map(decoder -> () -> {
-                    for (int index = nextIndex.getAndIncrement();
-                            index < chunk.size();
-                            index = nextIndex.getAndIncrement()) {
-                        chunk.get(index).decode(decoder);
+                    for (PendingReport report = takeNext(remaining); report != null; report = takeNext(remaining)) {
+                        report.decode(decoder);
                     }
                 })
                 .toList());
+    }
+
+    private synchronized @Nullable PendingReport takeNext(Iterator<PendingReport> remaining) {
+        return remaining.hasNext() ? remaining.next() : null;
     }
 
     private void storeOrReject(PendingReport report) {
@@ -214,7 +214,8 @@ final class ReportApplier {
 
     private boolean listsLogOfOtherReceiver(PendingReport report) {
         for (CertificateUpdate update : report.updates) {
-            if (!state.merges.mayCount(report.site, update.certificate().coverage().mergedLogs())) {
+            if (!state.merges.mayCount(
+                    report.site, update.certificate().coverage().mergedLogs())) {
                 return true;
             }
         }
@@ -319,7 +320,8 @@ final class ReportApplier {
                             new StreamEnd(next.streamId(), next.sequence(), update.certificate()));
                 } else {
                     RankedSite site = Objects.requireNonNull(report.rankedSites.get(index));
-                    List<Coverage.MergedLog> previousLogs = site.certificate.coverage().mergedLogs();
+                    List<Coverage.MergedLog> previousLogs =
+                            site.certificate.coverage().mergedLogs();
                     ranking.applyReport(site, next, update, state.monotonicMs);
                     state.sites.handleCertified(
                             report.site,

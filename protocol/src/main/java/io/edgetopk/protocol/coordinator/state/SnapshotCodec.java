@@ -14,14 +14,21 @@ import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The format of a snapshot of {@link ReplicatedState}. */
 public final class SnapshotCodec {
+    /** A part of a snapshot whose content is fixed. It is encoded once, on any thread. */
+    interface Section {
+        /** Passes consecutive chunks to {@code sink}. */
+        void encode(Consumer<byte[]> sink);
+    }
+
     private SnapshotCodec() {}
 
-    /** Encodes the mutable state now. The result adds the certificates, and returns consecutive chunks. */
-    public static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
+    /** Encodes the mutable state now. The result has consecutive chunks, and encodes the certificates while it is consumed. */
+    public static Stream<byte[]> startEncoding(ReplicatedState state) {
         state.rowPool.trim();
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
@@ -40,8 +47,8 @@ public final class SnapshotCodec {
         state.rankings.catalog.write(header);
         CommandCodec.writeSettings(header, state.rankings.options);
         header.writeList(state.sites.getAll(), site -> writeSite(header, site));
-        List<Supplier<List<byte[]>>> sections = new ArrayList<>();
-        sections.add(() -> List.of(header.toByteArray()));
+        List<Section> sections = new ArrayList<>();
+        sections.add(sink -> sink.accept(header.toByteArray()));
         for (RankingState ranking : state.rankings.getAll()) {
             BitWriter writer = new BitWriter();
             writer.writeBoolean(ranking.needsVerification);
@@ -54,9 +61,8 @@ public final class SnapshotCodec {
             ranking.lateAdoptions.write(writer);
             sections.add(RankingSnapshotCodec.startEncoding(writer, ranking));
         }
-        sections.add(state.rankings.deleted.startEncoding());
-        return () ->
-                sections.stream().flatMap(section -> section.get().stream()).toList();
+        sections.add(state.rankings.deleted.startEncoding(state.rankings.getLocators()));
+        return sections.stream().mapMulti(Section::encode);
     }
 
     public static ReplicatedState decode(byte[] bytes) {

@@ -11,9 +11,10 @@ public final class SnapshotEditor {
     /** Returns {@code snapshot} with another certificate of one site in the built-in ranking. */
     public static byte[] replaceCertificate(byte[] snapshot, String siteId, Certificate certificate) {
         ReplicatedState state = SnapshotCodec.decode(snapshot);
-        state.rankings.get(RankingCatalog.BUILT_IN_ID).getSite(siteId).certificate = certificate;
+        RankingState ranking = state.rankings.get(RankingCatalog.BUILT_IN_ID);
+        ranking.setCertificate(ranking.getSite(siteId), certificate);
         ByteArrayOutputStream edited = new ByteArrayOutputStream();
-        SnapshotCodec.startEncoding(state).get().forEach(edited::writeBytes);
+        SnapshotCodec.startEncoding(state).forEach(edited::writeBytes);
         return edited.toByteArray();
     }
 
