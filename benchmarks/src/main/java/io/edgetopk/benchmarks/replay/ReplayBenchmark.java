@@ -22,11 +22,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -60,6 +62,9 @@ public final class ReplayBenchmark implements Callable<Integer> {
 
     @Option(names = "--measured-seconds", description = "The last seconds of the log that are measured.")
     private int measuredSeconds = 60;
+
+    @Option(names = "--snapshot-seconds", description = "The seconds of the log between snapshots, on another thread.")
+    private int snapshotSeconds = 15;
 
     @Spec
     private CommandSpec command;
@@ -99,18 +104,14 @@ public final class ReplayBenchmark implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        SiteCopier copier = new SiteCopier(copyCount);
-        List<RecordedEntry> log = loadLog().stream()
-                .flatMap(entry -> copier.copyEntry(entry).stream())
-                .toList();
+        List<RecordedEntry> log = loadLog();
         long baseHeapBytes = measureLiveHeapBytes();
         CoordinatorProtocol replica = createReplica();
         replayLog(log, replica);
         printLine(
-                "Live heap %.0f MB; peak resident %.0f MB, with %.0f MB of log",
-                (measureLiveHeapBytes() - baseHeapBytes) / 1e6,
+                "Peak resident %.0f MB; live heap %.0f MB",
                 new ProcessUsage(ProcessHandle.current().pid()).getPeakResidentBytes() / 1e6,
-                log.stream().mapToLong(entry -> entry.command().length).sum() / 1e6);
+                (measureLiveHeapBytes() - baseHeapBytes) / 1e6);
         measureSnapshot(replica);
         return 0;
     }
@@ -147,21 +148,38 @@ public final class ReplayBenchmark implements Callable<Integer> {
         double appliedEntryCount = 0;
         long proofCount = 0;
         long logBytes = 0;
-        for (RecordedEntry entry : log) {
+        long maxEntryCount = 0;
+        SiteCopier copier = new SiteCopier(copyCount);
+        CompletableFuture<Void> snapshot = CompletableFuture.completedFuture(null);
+        long snapshotAtMs = log.get(0).stamp().epochMs();
+        Iterator<RecordedEntry> entries = log.stream()
+                .flatMap(entry -> copier.copyEntry(entry, replica.getCatalog()).stream())
+                .iterator();
+        while (entries.hasNext()) {
+            RecordedEntry entry = entries.next();
             Usage before = Usage.sample();
             replica.handleCommitted(entry.stamp(), entry.command(), 0);
+            if (entry.stamp().epochMs() >= snapshotAtMs + 1000L * snapshotSeconds) {
+                snapshotAtMs = entry.stamp().epochMs();
+                snapshot.join();
+                Stream<byte[]> chunks = replica.captureSnapshot();
+                snapshot = CompletableFuture.runAsync(() -> chunks.forEach(chunk -> {}));
+            }
             if (entry.stamp().epochMs() > startMs) {
                 usage = usage.add(Usage.sample(), 1).add(before, -1);
                 logBytes += entry.command().length;
                 appliedEntryCount += countAppliedEntries(entry, replica);
             }
+            maxEntryCount = Math.max(maxEntryCount, replica.getStatistics().trackedEntries());
             proofCount += checkProofs(entry, replica);
         }
+        snapshot.join();
         printLine(
-                "%d sites x %d rankings, %d entries; %d proofs checked; %.0f kB of log a second",
+                "%d sites x %d rankings, %d entries (at most %d); %d proofs checked; %.0f kB of log a second",
                 replica.getSites().size(),
                 replica.getRankings().size(),
                 replica.getStatistics().trackedEntries(),
+                maxEntryCount,
                 proofCount,
                 logBytes / 1e3 / measuredSeconds);
         printLine(
@@ -211,7 +229,6 @@ public final class ReplayBenchmark implements Callable<Integer> {
     }
 
     private void measureSnapshot(CoordinatorProtocol replica) {
-        replica.captureSnapshot().forEach(chunk -> {}); // Compiles the encoder, as earlier snapshots have in a server.
         long startNanos = System.nanoTime();
         Stream<byte[]> captured = replica.captureSnapshot();
         long capturedNanos = System.nanoTime();

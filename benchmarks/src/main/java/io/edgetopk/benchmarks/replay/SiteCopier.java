@@ -5,8 +5,11 @@ import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Rewrites a log as if each site existed several times. Every answer keeps its order, and its counts are multiplied. */
 final class SiteCopier {
@@ -21,7 +24,7 @@ final class SiteCopier {
     }
 
     /** Returns the entries that replace {@code entry}, which must be the next of its log. The last one has the proofs. */
-    List<RecordedEntry> copyEntry(RecordedEntry entry) {
+    List<RecordedEntry> copyEntry(RecordedEntry entry, RankingCatalog catalog) {
         List<RecordedEntry.Proof> proofs = entry.proofs().stream()
                 .map(proof -> proof.multiplyCounts(copyCount))
                 .toList();
@@ -37,6 +40,9 @@ final class SiteCopier {
         CoordinatorSettings settings =
                 new CoordinatorSettings(batch.settings().k(), batch.settings().exactCounts(), (int)
                         Math.min(Integer.MAX_VALUE, (long) batch.settings().maxTrackedEntries() * copyCount));
+        // A stale flag can have made a ranking due, which the first part would then verify in place of the last.
+        Set<Integer> dueIds = new LinkedHashSet<>(batch.scheduledRankingIds());
+        proofs.forEach(proof -> catalog.findEntry(proof.rankingName()).ifPresent(ranking -> dueIds.add(ranking.id())));
         List<RecordedEntry> entries = new ArrayList<>();
         for (int start = 0; start == 0 || start < updates.size(); start += MAX_BATCH_UPDATES) {
             boolean isLast = start + MAX_BATCH_UPDATES >= updates.size();
@@ -44,7 +50,7 @@ final class SiteCopier {
                     batch.term(),
                     ++batchNumber,
                     settings,
-                    isLast ? batch.scheduledRankingIds() : List.of(),
+                    isLast ? List.copyOf(dueIds) : List.of(),
                     updates.subList(start, isLast ? updates.size() : start + MAX_BATCH_UPDATES));
             entries.add(new RecordedEntry(entry.stamp(), CommandCodec.encode(part), isLast ? proofs : List.of()));
         }
