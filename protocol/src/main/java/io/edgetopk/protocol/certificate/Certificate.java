@@ -247,6 +247,18 @@ public record Certificate(
         return Math.min(coverage.total(), estimate + guardWidth);
     }
 
+    /** Returns true if {@code other} shares the entries and gives them the same bounds, as after the keepalive of a held or idle cut. */
+    @SuppressWarnings("ReferenceEquality") // Comparing the entries would cost what this method saves.
+    boolean hasSameEntryBounds(Certificate other) {
+        return entries == other.entries
+                && coverage.progress() == other.coverage.progress()
+                && coverage.total() == other.coverage.total()
+                && progressPerTick == other.progressPerTick
+                && expiredShare == other.expiredShare
+                && limits.equals(other.limits)
+                && backlog.raisedBorder() == other.backlog.raisedBorder();
+    }
+
     /** Returns true if the stream must end, because its handles would soon overflow. */
     public boolean areHandlesExhausted() {
         return nextHandle > MAX_NEXT_HANDLE;

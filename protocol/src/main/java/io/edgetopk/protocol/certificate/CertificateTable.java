@@ -94,13 +94,12 @@ final class CertificateTable {
     }
 
     /** The caller must keep the entries of {@code certificate} readable until it has replaced it. */
-    @SuppressWarnings("ReferenceEquality") // A certificate that is equal but not the same is only replaced needlessly.
     void putCertificate(String siteId, Certificate certificate) {
         Site site = sites.computeIfAbsent(siteId, Site::new);
-        if (site.current.certificate() != certificate) {
-            site.setCertificate(certificate, keys);
+        if (!certificate.hasSameEntryBounds(site.current.certificate())) {
             markChanged(site);
         }
+        site.setCertificate(certificate, keys);
     }
 
     /** Chooses the sites in the sums. A site without a certificate has the empty one. */

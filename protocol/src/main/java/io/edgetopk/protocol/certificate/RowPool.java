@@ -1,11 +1,12 @@
 package io.edgetopk.protocol.certificate;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Recycles the buffers that hold the rows of certificates. The coordinator replaces every certificate in each tick, and a
@@ -21,12 +22,21 @@ public final class RowPool {
     /** A free buffer may be this fraction longer than needed, so that certificates whose size varies keep their buffers. */
     private static final int MAX_EXCESS_DIVISOR = 4;
 
+    /** The free buffers of one length. It is never empty. */
+    private static final class FreeList {
+        final Deque<long[]> buffers = new ArrayDeque<>();
+
+        /** The pool's {@link #takeCount} when this list was created or last supplied a buffer. */
+        long lastUse;
+    }
+
     private final boolean isRecycling;
 
-    /** By length: the free buffers that were recycled since the last {@link #trim}, and those of the interval before. */
-    private NavigableMap<Integer, Deque<long[]>> recentBuffers = new TreeMap<>();
+    /** By the buffers' length. */
+    private final NavigableMap<Integer, FreeList> freeLists = new TreeMap<>();
 
-    private NavigableMap<Integer, Deque<long[]>> idleBuffers = new TreeMap<>();
+    private long freeWordCount;
+    private long takeCount;
 
     public RowPool() {
         this(true);
@@ -36,10 +46,14 @@ public final class RowPool {
         this.isRecycling = isRecycling;
     }
 
-    /** Drops the buffers that have been free since the previous call. */
-    public synchronized void trim() {
-        idleBuffers = recentBuffers;
-        recentBuffers = new TreeMap<>();
+    /** Drops free buffers until at most {@code maxRowCount} rows remain, starting with the sizes that certificates have outgrown. */
+    public synchronized void trimTo(long maxRowCount) {
+        while (freeWordCount > Entry.WORD_COUNT * maxRowCount) {
+            FreeList idlest = Collections.min(freeLists.values(), Comparator.comparingLong(list -> list.lastUse));
+            while (!idlest.buffers.isEmpty() && freeWordCount > Entry.WORD_COUNT * maxRowCount) {
+                removeBuffer(idlest);
+            }
+        }
     }
 
     boolean isRecycling() {
@@ -53,31 +67,34 @@ public final class RowPool {
         }
         int step = Math.max(1, Integer.highestOneBit(rowCount) >> SIZE_PRECISION_BITS);
         int length = Entry.WORD_COUNT * ((rowCount + step - 1) & -step);
-        long[] buffer;
         synchronized (this) {
-            buffer = removeBuffer(recentBuffers, length);
-            buffer = buffer == null ? removeBuffer(idleBuffers, length) : buffer;
+            Map.Entry<Integer, FreeList> shortest = freeLists.ceilingEntry(length);
+            takeCount++;
+            if (shortest != null && shortest.getKey() <= length + length / MAX_EXCESS_DIVISOR) {
+                shortest.getValue().lastUse = takeCount;
+                return removeBuffer(shortest.getValue());
+            }
         }
-        return buffer == null ? new long[length] : buffer;
-    }
-
-    private static long @Nullable [] removeBuffer(NavigableMap<Integer, Deque<long[]>> buffers, int minLength) {
-        Map.Entry<Integer, Deque<long[]>> shortest = buffers.ceilingEntry(minLength);
-        if (shortest == null || shortest.getKey() > minLength + minLength / MAX_EXCESS_DIVISOR) {
-            return null;
-        } else if (shortest.getValue().size() == 1) {
-            buffers.remove(shortest.getKey());
-        }
-        return shortest.getValue().pop();
+        return new long[length];
     }
 
     void recycleBuffer(long[] buffer) {
-        if (isRecycling) {
+        if (isRecycling && buffer.length > 0) {
             synchronized (this) {
-                recentBuffers
-                        .computeIfAbsent(buffer.length, length -> new ArrayDeque<>())
-                        .push(buffer);
+                FreeList list = freeLists.computeIfAbsent(buffer.length, length -> new FreeList());
+                list.lastUse = list.buffers.isEmpty() ? takeCount : list.lastUse;
+                list.buffers.push(buffer);
+                freeWordCount += buffer.length;
             }
         }
+    }
+
+    private long[] removeBuffer(FreeList list) {
+        long[] buffer = list.buffers.pop();
+        freeWordCount -= buffer.length;
+        if (list.buffers.isEmpty()) {
+            freeLists.remove(buffer.length);
+        }
+        return buffer;
     }
 }

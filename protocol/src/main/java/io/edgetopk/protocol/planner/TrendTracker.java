@@ -8,6 +8,7 @@ import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
+import io.edgetopk.protocol.codec.Doubles;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -126,16 +127,16 @@ final class TrendTracker {
     private static void addReachableSite(Certificate certificate, int[] keyIds, Trend[] trends) {
         double border = (double) certificate.getBorder();
         double borderVelocity = getBorderVelocity(certificate);
+        Entry entry = certificate.createEntryView();
         for (int index = 0; index < keyIds.length; index++) {
             Trend trend = trends[keyIds[index]];
             if (trend == null) {
                 continue;
             }
-            Entry entry = certificate.entries().get(index);
-            double estimate = (double) certificate.getEstimate(entry);
+            long estimate = certificate.getEstimate(entry.moveTo(index));
             double deviation = certificate.getDeviation(entry);
-            trend.estimate += estimate;
-            trend.entryUpper += (double) certificate.getUpperBound(entry);
+            trend.estimate += (double) estimate;
+            trend.entryUpper += (double) certificate.getUpperBound(estimate, certificate.getGuardWidth(entry));
             trend.trackingSiteCount++;
             trend.growth += certificate.getGrowthPerTick(entry);
             trend.variance += deviation * deviation;
@@ -146,17 +147,20 @@ final class TrendTracker {
             trend.untracked -= border;
             trend.siteHeadroom += Limits.MAX_HEADROOM_BORDER_RATIO * border;
             trend.untrackedVelocity -= borderVelocity;
-            trend.unwatchedSlack += Math.max(border - estimate, (double) certificate.getUnwatchedGuardWidth(entry));
+            trend.unwatchedSlack +=
+                    Doubles.max(border - (double) estimate, (double) certificate.getUnwatchedGuardWidth(entry));
         }
     }
 
     private static void addLostSite(Certificate certificate, int[] keyIds, Trend[] trends) {
+        Entry entry = certificate.createEntryView();
+        long border = certificate.getBorder();
         for (int index = 0; index < keyIds.length; index++) {
             Trend trend = trends[keyIds[index]];
             if (trend != null) {
-                Entry entry = certificate.entries().get(index);
+                entry.moveTo(index);
                 trend.lostLower += (double) certificate.getLowerBound(entry);
-                trend.lostUpper += (double) (certificate.getUpperBound(entry) - certificate.getBorder());
+                trend.lostUpper += (double) (certificate.getUpperBound(entry) - border);
             }
         }
     }

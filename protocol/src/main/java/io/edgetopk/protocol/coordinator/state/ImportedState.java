@@ -142,15 +142,14 @@ public record ImportedState(
     }
 
     private static void restoreRanking(ReplicatedState state, RankingState ranking, Ranking imported) {
-        ranking.sites.clear();
+        List.copyOf(ranking.sites.keySet()).forEach(ranking::removeSite);
         for (SiteRecord site : state.sites.getAll()) {
             Stream stream = imported.streams().get(site.id);
             if (stream != null) {
-                RankedSite ranked = new RankedSite(site, ranking);
+                RankedSite ranked = ranking.addSite(site);
                 ranked.streamId = stream.id();
                 ranked.sequence = stream.sequence();
                 ranked.retiredAtMs = stream.retiredAtMs();
-                ranking.sites.put(site.id, ranked);
                 ranking.setCertificate(ranked, stream.certificate());
                 if (site.isRetired() && stream.retiredAtMs() != RankedSite.NOT_RETIRED) {
                     // The site can have left another ranking earlier, by losing its labels.

@@ -23,6 +23,8 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,13 @@ public final class RankingState {
     private final RankingCatalog.Entry entry;
 
     /** By id: the registered sites that have the ranking's labels, or have had them. */
-    public final SortedMap<String, RankedSite> sites = new TreeMap<>();
+    private final SortedMap<String, RankedSite> sortedSites = new TreeMap<>();
+
+    /** A view of {@link #sortedSites}. */
+    public final SortedMap<String, RankedSite> sites = Collections.unmodifiableSortedMap(sortedSites);
+
+    /** The same, for each report: among thousands of ids, a search of the tree takes microseconds. */
+    private final Map<String, RankedSite> sitesById = new HashMap<>();
 
     final LateAdoptions lateAdoptions;
     public final Publication publication = new Publication(Publication.Kind.ALL_SITES);
@@ -161,7 +169,7 @@ public final class RankingState {
     }
 
     public RankedSite getSite(String siteId) {
-        return Objects.requireNonNull(sites.get(siteId), siteId);
+        return Objects.requireNonNull(sitesById.get(siteId), siteId);
     }
 
     /** Returns the highest count that a site's certificate allows for {@code key}, which has no entry in it. */
@@ -222,9 +230,24 @@ public final class RankingState {
         table.markReported(site);
     }
 
-    private RankedSite addSite(SiteRecord site) {
+    /** Adds the site without a certificate, in place of any with its id. */
+    RankedSite addSite(SiteRecord site) {
         markAllChanged();
-        return new RankedSite(site, this);
+        RankedSite ranked = new RankedSite(site, this);
+        sortedSites.put(site.id, ranked);
+        sitesById.put(site.id, ranked);
+        return ranked;
+    }
+
+    void removeSite(String siteId) {
+        setCertificate(getSite(siteId), Certificate.EMPTY);
+        sortedSites.remove(siteId);
+        sitesById.remove(siteId);
+        markAllChanged();
+    }
+
+    private RankedSite findOrAddSite(SiteRecord site) {
+        return sitesById.containsKey(site.id) ? getSite(site.id) : addSite(site);
     }
 
     long getEntryCount() {
@@ -299,7 +322,8 @@ public final class RankingState {
     /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
     void resetSite(SiteRecord site) {
         if (sites.containsKey(site.id) || selectsSite(site)) {
-            RankedSite previous = sites.put(site.id, addSite(site));
+            RankedSite previous = sites.get(site.id);
+            addSite(site);
             if (previous != null) {
                 setCertificate(previous, Certificate.EMPTY);
                 getSite(site.id).retiredAtMs = previous.retiredAtMs;
@@ -312,7 +336,7 @@ public final class RankingState {
     void moveCertificate(SiteRecord site, SiteRecord holder) {
         RankedSite source = sites.get(site.id);
         if (source != null) {
-            RankedSite target = sites.computeIfAbsent(holder.id, siteId -> addSite(holder));
+            RankedSite target = findOrAddSite(holder);
             setCertificate(target, source.certificate);
             target.retiredAtMs = source.retiredAtMs;
             setCertificate(source, Certificate.EMPTY);
@@ -324,10 +348,9 @@ public final class RankingState {
     /** A site that is no longer selected lacks the counts, so it cannot continue its stream if it regains the labels. */
     void applyLabels(SiteRecord site, boolean hadUnknownLabels) {
         if (selectsSite(site)) {
-            markChanged(sites.computeIfAbsent(site.id, siteId -> addSite(site)));
+            markChanged(findOrAddSite(site));
         } else if (hadUnknownLabels && sites.containsKey(site.id)) {
-            setCertificate(sites.remove(site.id), Certificate.EMPTY);
-            markAllChanged();
+            removeSite(site.id);
         } else if (sites.containsKey(site.id)) {
             getSite(site.id).endStream();
         }

@@ -37,6 +37,9 @@ final class ReportApplier {
      */
     private static final int CHUNK_ENTRY_COUNT = 1 << 18;
 
+    /** Beside a chunk, the pool keeps this fraction of all rows, because the verifiers retain up to a quarter in each tick. */
+    private static final int SPARE_ROWS_DIVISOR = 3;
+
     /** One report, with what it extends and what it gives. */
     private static final class PendingReport {
         final Certify certify;
@@ -165,6 +168,7 @@ final class ReportApplier {
             }
             start = end;
         }
+        state.rowPool.trimTo(state.rankings.getEntryCount() / SPARE_ROWS_DIVISOR + CHUNK_ENTRY_COUNT);
         reports.clear();
         pendingRankingIds.clear();
     }

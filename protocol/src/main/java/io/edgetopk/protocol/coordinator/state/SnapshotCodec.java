@@ -29,7 +29,6 @@ public final class SnapshotCodec {
 
     /** Encodes the mutable state now. The result has consecutive chunks, and encodes the certificates while it is consumed. */
     public static Stream<byte[]> startEncoding(ReplicatedState state) {
-        state.rowPool.trim();
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
         header.writeLong(state.getClusterId());
@@ -103,7 +102,7 @@ public final class SnapshotCodec {
         ranking.entryShare = reader.readInt("entryShare");
         for (SiteRecord site : sites) {
             if (ranking.isGlobal() || reader.readBoolean()) {
-                ranking.sites.put(site.id, new RankedSite(site, ranking));
+                ranking.addSite(site);
             }
         }
         ranking.sites.values().forEach(site -> readStreamPosition(reader, site));
