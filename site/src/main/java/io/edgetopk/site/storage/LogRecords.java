@@ -19,6 +19,7 @@ import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Sections;
+import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.table.KeyArena;
 import java.io.IOException;
@@ -85,6 +86,9 @@ final class LogRecords {
     private final int[] ids = new int[MAX_ID_COUNT];
 
     private int idCount;
+
+    /** Null unless the log is being replayed. */
+    private @Nullable KeyReplay keyReplay;
 
     LogRecords(StoreState state) {
         this.state = state;
@@ -225,16 +229,28 @@ final class LogRecords {
         return records.hasRemaining() && records.getBytes()[records.skip(0)] == SPILL;
     }
 
+    /** Applies the keys of later records in the background, until {@link #finishReplay} or a spill. */
+    void startReplay(StoreDirectory directory) {
+        keyReplay = new KeyReplay(state.getCounts().getDictionary(), directory);
+    }
+
+    void finishReplay() throws IOException {
+        if (keyReplay != null) {
+            keyReplay.finish();
+            keyReplay = null;
+        }
+    }
+
     void applyRecords(ByteReader input) throws IOException {
         Counts counts = state.getCounts();
         while (input.hasRemaining()) {
             int type = input.readVarintAsInt();
             switch (type) {
-                case KEYS -> {
-                    int keyCount = input.readVarintAsInt();
-                    counts.getDictionary().readKeys(Sections.readSection(input), keyCount);
+                case KEYS -> applyKeys(input.readVarintAsInt(), input);
+                case UNCOMPRESSED_KEYS -> {
+                    finishReplay();
+                    counts.getDictionary().readKeys(input, input.readVarintAsInt());
                 }
-                case UNCOMPRESSED_KEYS -> counts.getDictionary().readKeys(input, input.readVarintAsInt());
                 case WATERMARK_INCREMENT -> state.advanceWatermark(input.readVarint());
                 case KEY_IDS -> readKeyIds(input);
                 case RANKING_EVENTS, V2_RANKING_EVENTS -> applyRankingEvents(input, type == V2_RANKING_EVENTS);
@@ -254,10 +270,12 @@ final class LogRecords {
                 case BATCH_TIMES -> state.setBatchTimes(BatchTimes.readFrom(input));
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
                 case MERGE_COMMIT -> applyMergeCommit(input);
-                case SPILL ->
+                case SPILL -> {
+                    finishReplay();
                     counts.startSpill(Arrays.stream(input.readVarintArray())
                             .mapToInt(Math::toIntExact)
                             .toArray());
+                }
                 case V1_EVENTS -> applyVersion1Events(input);
                 case V1_SOURCE_RANGES ->
                     CountedOffsets.addRangesAndTruncate(state.getSenders(), readSender(input), input.readVarintArray());
@@ -265,6 +283,14 @@ final class LogRecords {
                     state.getHistory().setRegistration(History.readRegistration(input, Blocks.FIRST_FORMAT_VERSION));
                 default -> throw new CorruptDataException("the log has a record of unknown type=" + type);
             }
+        }
+    }
+
+    private void applyKeys(int keyCount, ByteReader section) throws IOException {
+        if (keyReplay != null) {
+            keyReplay.addSection(section, keyCount);
+        } else {
+            state.getCounts().getDictionary().readKeys(Sections.readSection(section), keyCount);
         }
     }
 

@@ -45,6 +45,9 @@ final class LoggedState implements ReplicaStore {
     /** A replica is short of space unless this many of its largest writes fit. */
     private static final int HEADROOM_WRITE_COUNT = 4;
 
+    /** A replay buffers one event for this much of the memory. It takes about a sixteenth of that. */
+    private static final int BYTES_PER_BUFFERED_EVENT = 640;
+
     /** A received frame, at the offsets {@code [start, end)} of its message. */
     private record Frame(int start, int end, ByteReader payload, boolean isSpill) {}
 
@@ -98,7 +101,7 @@ final class LoggedState implements ReplicaStore {
         try {
             store = new LoggedState(directory, settings, state, position);
             store.deleteUnusedFiles();
-            store.log.replay(store::applyFrame);
+            store.replayLog(settings);
             return store;
         } catch (IOException e) {
             (store == null ? state : store).close();
@@ -278,6 +281,22 @@ final class LoggedState implements ReplicaStore {
         try (state) {
             log.close();
         }
+    }
+
+    private void replayLog(StoreSettings settings) throws IOException {
+        long maxBufferedEvents =
+                Math.min(settings.tableBytes(), Runtime.getRuntime().maxMemory()) / BYTES_PER_BUFFERED_EVENT;
+        records.startReplay(directory);
+        log.replay(payload -> {
+            boolean isSpill = LogRecords.isSpill(payload);
+            applyFrame(payload);
+            if (isSpill) {
+                records.startReplay(directory);
+            }
+            state.getCounts().enlargeBuffers(maxBufferedEvents);
+        });
+        records.finishReplay();
+        state.getCounts().restoreBuffers();
     }
 
     /** Returns false if a spill must still wait, although what is obsolete has been freed. */

@@ -35,9 +35,7 @@ final class RankingEventsReader {
             }
         }
         hasWeights = input.readVarint() != 0;
-        for (int index = 0; hasWeights && index < eventCount; index++) {
-            weights[index] = input.readVarint();
-        }
+        input.readVarints(weights, hasWeights ? eventCount : 0);
         targets.clear();
         targetIndexes.clear();
         sequenceEnds.clear();

@@ -210,6 +210,7 @@ public final class CountSnapshot {
     }
 
     private static void readKeys(BlockFileReader reader, int keyCount, KeyDictionary dictionary) throws IOException {
+        dictionary.startLoading(); // The replay of the log finishes it.
         while (dictionary.getKeyCount() < keyCount) {
             dictionary.readKeys(reader.getInput(), keyCount - dictionary.getKeyCount());
         }

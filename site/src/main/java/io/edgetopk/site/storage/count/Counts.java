@@ -1,11 +1,13 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.CountArray;
+import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -39,10 +41,11 @@ public final class Counts implements Closeable {
     private final CountContext context;
     private final Map<Integer, RankingCounts> rankingsByNumber = new LinkedHashMap<>();
     private final Map<Integer, RankingCounts> rankingsById = new HashMap<>();
+    private final Map<RecordProjection, ProjectionBuffer> buffersByProjection = new LinkedHashMap<>();
     /** Their runs stay until a snapshot without them has been saved. */
     private final List<RankingCounts> deletedRankings = new ArrayList<>();
 
-    private final Map<Integer, long[]> retainedTotalsByNumber = new HashMap<>();
+    private final Map<Integer, Delta> retainedTotalsByNumber = new HashMap<>();
     private final SharedRunFiles sharedFiles = new SharedRunFiles();
 
     /** The dictionaries of finished spills, which stay in memory until the queries that began before have ended. */
@@ -88,6 +91,9 @@ public final class Counts implements Closeable {
                 hasDeletionSinceSpill = true;
             }
         }
+        buffersByProjection
+                .values()
+                .retainAll(getRankings().stream().map(RankingCounts::getBuffer).toList());
         rankingsById.clear();
         getRankings().forEach(ranking -> rankingsById.putIfAbsent(ranking.getRankingId(), ranking));
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
@@ -136,6 +142,11 @@ public final class Counts implements Closeable {
 
     public PageMemory getMemory() {
         return context.memory();
+    }
+
+    /** Returns true from the start of a spill until its memory is free. */
+    public boolean hasFrozenTables() {
+        return spill != null || isSpilledTableInUse();
     }
 
     /** Returns true while a part of {@link #getUsedBytes} belongs to tables that are on disk already. */
@@ -215,7 +226,7 @@ public final class Counts implements Closeable {
                         ranking.listParts().stream()
                                 .flatMap(part -> part.deltas().stream())
                                 .toList(),
-                        retainedTotalsByNumber.getOrDefault(ranking.getNumber(), new long[0])))
+                        retainedTotalsByNumber.getOrDefault(ranking.getNumber(), Delta.EMPTY)))
                 .toList();
         KeyDictionary keys = dictionary;
         int keyCount = keys.getKeyCount();
@@ -272,6 +283,25 @@ public final class Counts implements Closeable {
         }
     }
 
+    /**
+     * Lets the rankings buffer {@code maxEventCount} events in all, and sorts them if they do. Call it after each frame of a
+     * replay, and then {@link #restoreBuffers}. Large deltas repeat fewer keys, and save most of the merges.
+     */
+    public void enlargeBuffers(long maxEventCount) {
+        long eventCount = 0;
+        for (ProjectionBuffer buffer : buffersByProjection.values()) {
+            buffer.setCapacity(ProjectionBuffer.REPLAY_CAPACITY);
+            eventCount += buffer.getEventCount();
+        }
+        if (eventCount >= maxEventCount) {
+            buffersByProjection.values().forEach(ProjectionBuffer::startSort);
+        }
+    }
+
+    public void restoreBuffers() {
+        buffersByProjection.values().forEach(buffer -> buffer.setCapacity(ProjectionBuffer.DEFAULT_CAPACITY));
+    }
+
     /** Installs finished merges of deltas, and starts those that are due. */
     public void mergeDeltas() throws IOException {
         for (RankingCounts ranking : getRankings()) {
@@ -308,13 +338,8 @@ public final class Counts implements Closeable {
     }
 
     RankingCounts addRanking(int number, int rankingId, RankingTotals totals) {
-        ProjectionBuffer buffer = getRankings().stream()
-                .filter(other -> other.getDefinition()
-                        .projection()
-                        .equals(totals.getDefinition().projection()))
-                .map(RankingCounts::getBuffer)
-                .findAny()
-                .orElseGet(ProjectionBuffer::new);
+        ProjectionBuffer buffer = buffersByProjection.computeIfAbsent(
+                totals.getDefinition().projection(), unused -> new ProjectionBuffer(context.directory()));
         var ranking = new RankingCounts(context, number, rankingId, totals, dictionary, buffer);
         rankingsByNumber.put(number, ranking);
         rankingsById.putIfAbsent(rankingId, ranking);

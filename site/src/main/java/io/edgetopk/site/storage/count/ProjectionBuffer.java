@@ -1,6 +1,11 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.site.storage.disk.BackgroundTask;
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.DeltaBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,12 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest events of the rankings with one projection. They are sorted once, and the rankings share the resulting
- * deltas. Writer thread only.
+ * deltas. A full buffer is sorted in the background while the next one fills. Writer thread only.
  */
 public final class ProjectionBuffer {
+    /** Small enough to be sorted within the CPU's cache, in about 0.3 ms, which a cut waits for. */
+    static final int DEFAULT_CAPACITY = 1 << 15;
+
+    /** About the most that is sorted within the second-level cache. */
+    static final int REPLAY_CAPACITY = 1 << 20;
+
     private record Pane(RankingCounts ranking, long start) {}
 
-    private final DeltaBuffer buffer = new DeltaBuffer();
+    private record TargetDelta(int targetIndex, Delta delta) {}
+
+    private final StoreDirectory directory;
+    private DeltaBuffer buffer = new DeltaBuffer();
+
+    /** The one that {@link #runningSort} empties. */
+    private DeltaBuffer spareBuffer = new DeltaBuffer();
+
+    private @Nullable BackgroundTask<List<TargetDelta>> runningSort;
 
     /** A target is the panes that get the same events. */
     private final List<List<Pane>> targets = new ArrayList<>();
@@ -23,6 +42,12 @@ public final class ProjectionBuffer {
 
     /** The log position of the latest batch with an event in {@link #buffer}. */
     private long watermark;
+
+    private int capacity = DEFAULT_CAPACITY;
+
+    ProjectionBuffer(StoreDirectory directory) {
+        this.directory = directory;
+    }
 
     /**
      * Adds {@code weight} to the total of one pane of each ranking, and returns the index of that target for
@@ -47,25 +72,69 @@ public final class ProjectionBuffer {
             long batchWatermark, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
         watermark = batchWatermark;
         for (int index = start; index < end; ) {
-            int count = Math.min(end - index, buffer.getFreeCount());
+            int count = Math.min(end - index, capacity - buffer.getSize());
             buffer.addEvents(targetIndex, ids, weights, index, count);
             index += count;
-            if (buffer.getFreeCount() == 0) {
-                distributeDeltas();
+            if (buffer.getSize() == capacity) {
+                startSort();
             }
         }
     }
 
+    int getEventCount() {
+        return buffer.getSize();
+    }
+
+    /** Call it only between log records. A smaller capacity also frees the memory. */
+    void setCapacity(int newCapacity) {
+        if (newCapacity < capacity) {
+            flush();
+            buffer = new DeltaBuffer();
+            spareBuffer = new DeltaBuffer();
+        }
+        capacity = newCapacity;
+    }
+
     void flush() {
-        distributeDeltas();
+        if (runningSort != null) {
+            finishSort(runningSort);
+        } else {
+            spareBuffer = new DeltaBuffer(); // It is not needed at this rate.
+        }
+        distributeDeltas(sortEvents(buffer, watermark));
         targets.clear();
         targetIndexes.clear();
     }
 
-    private void distributeDeltas() {
-        buffer.flush(
-                watermark,
-                (targetIndex, delta) -> targets.get((int) targetIndex)
-                        .forEach(pane -> pane.ranking().addDelta(pane.start(), delta)));
+    void startSort() {
+        DeltaBuffer full = buffer;
+        long fullWatermark = watermark;
+        if (runningSort != null) {
+            finishSort(runningSort);
+        }
+        buffer = spareBuffer;
+        spareBuffer = full;
+        runningSort = directory.startTask(() -> sortEvents(full, fullWatermark));
+    }
+
+    private void finishSort(BackgroundTask<List<TargetDelta>> sort) {
+        runningSort = null;
+        try {
+            distributeDeltas(sort.getResult());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<TargetDelta> sortEvents(DeltaBuffer events, long watermark) {
+        List<TargetDelta> deltas = new ArrayList<>();
+        events.flush(watermark, (targetIndex, delta) -> deltas.add(new TargetDelta((int) targetIndex, delta)));
+        return deltas;
+    }
+
+    private void distributeDeltas(List<TargetDelta> deltas) {
+        for (TargetDelta sorted : deltas) {
+            targets.get(sorted.targetIndex()).forEach(pane -> pane.ranking().addDelta(pane.start(), sorted.delta()));
+        }
     }
 }

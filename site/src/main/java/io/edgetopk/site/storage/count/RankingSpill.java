@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.site.storage.table.Delta;
+import io.edgetopk.site.storage.table.DeltaMerger;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,7 +15,7 @@ final class RankingSpill {
     private final List<TableCounts.Part> parts;
     private final long cutWatermark;
     private final List<TableCounts.Part> retainedParts = new ArrayList<>();
-    private long[] retainedTotals = new long[0];
+    private Delta retainedTotals = Delta.EMPTY;
     private long maxSpilledCount;
 
     RankingSpill(RankingCounts ranking, String runName, List<TableCounts.Part> parts, long cutWatermark) {
@@ -57,7 +58,7 @@ final class RankingSpill {
         return retainedParts;
     }
 
-    long[] getRetainedTotals() {
+    Delta getRetainedTotals() {
         return retainedTotals;
     }
 
@@ -78,9 +79,9 @@ final class RankingSpill {
     }
 
     /** {@code builders} has the retained counts of each part. */
-    void setRetainedCounts(List<Delta.Builder> builders, int retainedIdCount) {
+    void setRetainedCounts(List<Delta.Builder> builders) {
         retainedParts.clear();
-        retainedTotals = new long[retainedIdCount];
+
         for (int index = 0; index < parts.size(); index++) {
             TableCounts.Part part = parts.get(index);
             if (!builders.get(index).isEmpty()) {
@@ -90,10 +91,13 @@ final class RankingSpill {
                                 .max()
                                 .orElseThrow());
                 retainedParts.add(new TableCounts.Part(part.pane(), part.isSealed(), List.of(delta)));
-                for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; cursor.advance()) {
-                    retainedTotals[cursor.getId()] += cursor.getAmount();
-                }
             }
         }
+        retainedTotals = retainedParts.isEmpty()
+                ? Delta.EMPTY
+                : new DeltaMerger()
+                        .mergeDeltas(retainedParts.stream()
+                                .flatMap(part -> part.deltas().stream())
+                                .toList());
     }
 }

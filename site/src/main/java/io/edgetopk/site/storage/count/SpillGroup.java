@@ -70,8 +70,7 @@ final class SpillGroup {
         for (int index = 0; index < members.size(); index++) {
             RankingSpill member = members.get(index);
             firstParts[index + 1] = firstParts[index] + member.getParts().size();
-            member.setRetainedCounts(
-                    deltas.getRetained().subList(firstParts[index], firstParts[index + 1]), spill.retainedIds().length);
+            member.setRetainedCounts(deltas.getRetained().subList(firstParts[index], firstParts[index + 1]));
             member.setMaxSpilledCount(0);
         }
         if (idCount == 0) {

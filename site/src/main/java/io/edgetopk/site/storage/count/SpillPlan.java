@@ -37,7 +37,7 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
     private static final int RANKED_DIVISOR = 4;
 
     /** One ranking's k, its deltas, and the totals that its first ids had when they were retained. */
-    record Input(int k, List<Delta> deltas, long[] retainedTotals) {}
+    record Input(int k, List<Delta> deltas, Delta retainedTotals) {}
 
     /** Looks at the first {@code keyCount} keys, which have {@code keyBytes}. */
     static SpillPlan create(KeyDictionary keys, int keyCount, long keyBytes, List<Input> rankings) {
@@ -51,12 +51,12 @@ public record SpillPlan(int[] retainedIds, int deadKeyCount) {
             var byTotal = new LargestIds(capacity, 1);
             var byGrowth = new LargestIds(capacity, 1);
             var top = new LargestIds(RankingDefinition.DEFAULT_K, 0);
-            long[] retainedTotals = ranking.retainedTotals();
+            Delta.Cursor retainedTotals = ranking.retainedTotals().openCursor();
             merger.visitSums(ranking.deltas(), (id, total) -> {
                 liveIds.set(id);
                 top.offerId(id, total);
                 byTotal.offerId(id, total);
-                byGrowth.offerId(id, total - (id < retainedTotals.length ? retainedTotals[id] : 0));
+                byGrowth.offerId(id, total - retainedTotals.advanceTo(id));
             });
             retainIds(keys, byTotal.selectIds(), keyBytes / divisor, retainedIds);
             retainIds(keys, byGrowth.selectIds(), keyBytes / divisor, retainedIds);

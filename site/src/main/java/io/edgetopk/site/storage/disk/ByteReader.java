@@ -53,6 +53,24 @@ public final class ByteReader {
         }
     }
 
+    /** Reads {@code count} varints into {@code target}. Those of up to 4 bytes take no branch on their length. */
+    public void readVarints(long[] target, int count) {
+        for (int index = 0; index < count; index++) {
+            int word = end - offset < Integer.BYTES ? -1 : (int) ByteWriter.INT.get(bytes, offset);
+            int lastBits = ~word & 0x8080_8080;
+            if (lastBits == 0) {
+                target[index] = readVarint();
+            } else {
+                word &= lastBits ^ (lastBits - 1);
+                target[index] = (word & 0x7F)
+                        | ((word & 0x7F00) >>> 1)
+                        | ((word & 0x7F_0000) >>> 2)
+                        | ((word & 0x7F00_0000) >>> 3);
+                offset += (Integer.numberOfTrailingZeros(lastBits) >>> 3) + 1;
+            }
+        }
+    }
+
     public long readSignedVarint() {
         long value = readVarint();
         return value >>> 1 ^ -(value & 1);

@@ -60,12 +60,10 @@ public final class ByteWriter {
         bytes[size++] = (byte) rest;
     }
 
-    /** Like two calls of {@link #writeVarint}, and faster if both values take one byte. */
+    /** Like two calls of {@link #writeVarint}. Values below 2^28 take no branch on their length, which would be mispredicted. */
     public void writeVarintPair(long first, long second) {
-        if ((first | second) >>> 7 == 0 && bytes.length - size >= 2) {
-            bytes[size] = (byte) first;
-            bytes[size + 1] = (byte) second;
-            size += 2;
+        if ((first | second) >>> 28 == 0 && bytes.length - size >= 2 * Integer.BYTES) {
+            size = putShortVarint(putShortVarint(size, (int) first), (int) second);
         } else {
             writeVarint(first);
             writeVarint(second);
@@ -116,5 +114,14 @@ public final class ByteWriter {
 
     public ByteReader toReader() {
         return new ByteReader(bytes, 0, size);
+    }
+
+    /** Overwrites 4 bytes at {@code offset}, and returns where the varint ends. */
+    private int putShortVarint(int offset, int value) {
+        int groups =
+                (value & 0x7F) | ((value << 1) & 0x7F00) | ((value << 2) & 0x7F_0000) | ((value << 3) & 0x7F00_0000);
+        int lastIndex = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(groups | 1)) >>> 3;
+        INT.set(bytes, offset, groups | (0x80_8080 & ((1 << (Byte.SIZE * lastIndex)) - 1)));
+        return offset + lastIndex + 1;
     }
 }

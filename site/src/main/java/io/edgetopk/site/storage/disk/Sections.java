@@ -78,6 +78,14 @@ public final class Sections {
         Codecs.IDLE.add(codec);
     }
 
+    /** Copies a section without decompressing it. */
+    public static void copySection(ByteReader input, ByteWriter output) {
+        output.writeVarint(input.readVarint());
+        int storedLength = input.readVarintAsInt();
+        output.writeVarint(storedLength);
+        output.writeBytes(input.getBytes(), input.skip(storedLength), storedLength);
+    }
+
     /** The result can share the array of {@code input}. */
     public static ByteReader readSection(ByteReader input) {
         return readSection(input, /* prefersNative= */ true);

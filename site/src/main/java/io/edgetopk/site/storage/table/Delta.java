@@ -12,6 +12,8 @@ public final class Delta {
     /** An estimate of the heap that a delta and the collections that hold it take besides the entries. */
     private static final long OVERHEAD_BYTES = 128;
 
+    public static final Delta EMPTY = new Delta(new byte[0], 0, 0);
+
     private final byte[] bytes;
     private final int entryCount;
     private final long watermark;
@@ -82,6 +84,14 @@ public final class Delta {
                 id += (int) readVarint();
                 amount = readVarint();
             }
+        }
+
+        /** Skips the entries before {@code targetId}, and returns its amount, or 0 if it has none. */
+        public long advanceTo(int targetId) {
+            while (id < targetId) {
+                advance();
+            }
+            return id == targetId ? amount : 0;
         }
 
         /** Adds the entries before {@code startId + sums.length} to {@code sums}, and marks them in {@code usedBits}. */

@@ -49,8 +49,7 @@ public final class HashOrderCursor implements RunCursor {
     /** Reads only the keys of {@code ids}. */
     public HashOrderCursor(KeyDictionary dictionary, int[] ids, ValueSource source) {
         this(dictionary, 0, -1, source);
-        slots = new long[ids.length];
-        Arrays.setAll(slots, index -> dictionary.computeSlot(ids[index]));
+        slots = dictionary.computeSlots(ids);
         Arrays.sort(slots);
     }
 

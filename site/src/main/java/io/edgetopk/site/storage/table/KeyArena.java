@@ -80,6 +80,13 @@ public final class KeyArena {
         return key;
     }
 
+    /** Writes the key as a varint length and its bytes. */
+    void writeKey(long address, ByteWriter output) {
+        output.writeVarint(getLength(address));
+        int targetOffset = output.reserve(getLength(address));
+        copyKey(address, output.getBytes(), targetOffset);
+    }
+
     /** Returns where the record ends if its key has {@code length}. The result is in the record's page in any case. */
     static long getLastByteAddress(long address, int length) {
         return Math.min(address + HEADER_BYTES + length - 1, address | (PageMemory.PAGE_BYTES - 1));
@@ -116,6 +123,36 @@ public final class KeyArena {
         return getAddress(findPosition(id));
     }
 
+    /** Like {@link #findAddress} for each of {@code ids}. It follows all their records in step, so that the cache misses overlap. */
+    long[] findAddresses(int[] ids) {
+        long[] positions = new long[ids.length];
+        long[] addresses = new long[ids.length];
+        int[] pending = new int[ids.length];
+        int pendingCount = 0;
+        for (int index = 0; index < ids.length; index++) {
+            positions[index] = getSampledPosition(ids[index]);
+            pending[pendingCount] = index;
+            pendingCount += Integer.signum(ids[index] % SAMPLE_INTERVAL);
+        }
+        for (int step = 1; pendingCount > 0; step++) {
+            int count = pendingCount;
+            for (int i = 0; i < count; i++) {
+                addresses[i] = getAddress(positions[pending[i]]);
+            }
+            prefetchRecords(Arrays.copyOf(addresses, count));
+            pendingCount = 0;
+            for (int i = 0; i < count; i++) {
+                int index = pending[i];
+                positions[index] = findNextPosition(positions[index], addresses[i]);
+                pending[pendingCount] = index;
+                pendingCount += Integer.signum(ids[index] % SAMPLE_INTERVAL - step);
+            }
+        }
+        Arrays.setAll(addresses, index -> getAddress(positions[index]));
+        prefetchRecords(addresses);
+        return addresses;
+    }
+
     /** Returns a cursor over the ids {@code [startId, endId)}. Another thread may use it while keys are added. */
     Cursor openCursor(int startId, int endId) {
         if (startId == endId) {
@@ -131,8 +168,12 @@ public final class KeyArena {
         pages.forEach(memory::freePage);
     }
 
+    private long getSampledPosition(int id) {
+        return Integer.toUnsignedLong(sampledPositions.getInt(id / SAMPLE_INTERVAL)) * ALIGNMENT;
+    }
+
     private long findPosition(int id) {
-        long position = Integer.toUnsignedLong(sampledPositions.getInt(id / SAMPLE_INTERVAL)) * ALIGNMENT;
+        long position = getSampledPosition(id);
         for (int i = id % SAMPLE_INTERVAL; i > 0; i--) {
             position = findNextPosition(position, getAddress(position));
         }
@@ -177,10 +218,7 @@ public final class KeyArena {
 
         /** Writes the next key as a varint length and its bytes. */
         public void writeNextKey(ByteWriter output) {
-            long address = advance();
-            output.writeVarint(getLength(address));
-            int targetOffset = output.reserve(getLength(address));
-            copyKey(address, output.getBytes(), targetOffset);
+            writeKey(advance(), output);
         }
 
         /** Returns the key after which {@code laterKeyCount} keys remain, and skips those before it. */

@@ -1,8 +1,10 @@
 package io.edgetopk.site.storage.table;
 
 import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.ReferenceCount;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Assigns the ids 0, 1, 2... to keys in the order of their first use.
@@ -19,6 +21,7 @@ public final class KeyDictionary {
     private static final int SLOTS_PER_PAGE = PageMemory.PAGE_BYTES / Long.BYTES;
     private static final int MAX_KEYS_PER_PAGE = SLOTS_PER_PAGE / 5 * 4;
     private static final int GROUP_SIZE = 256;
+    private static final int MIN_PARALLEL_PAGE_COUNT = 64;
 
     /** The slots of the keys whose hashes share {@code depth} high bits. */
     private static final class IndexPage {
@@ -42,6 +45,7 @@ public final class KeyDictionary {
     private final long[] recordEndAddresses = new long[GROUP_SIZE];
     private final ReferenceCount references = new ReferenceCount();
     private volatile boolean isFreed;
+    private boolean isLoading;
     private IndexPage[] directory;
 
     /** The address of each page of {@link #directory}. Reading it from the page's object is one more cache miss. */
@@ -70,6 +74,7 @@ public final class KeyDictionary {
 
     /** Returns the id of {@code key}, or {@link #NO_ID}. */
     public synchronized int findId(int hash, byte[] key) {
+        checkLoaded();
         long slot = memory.getLong(findSlotAddress(hash, key, 0, key.length));
         return slot == 0 ? NO_ID : arena.getId(getRecordAddress(slot));
     }
@@ -85,6 +90,10 @@ public final class KeyDictionary {
 
     /** Adds {@code keyCount} new keys that {@link KeyArena.Cursor#writeNextKey} wrote, or fewer if the input ends. */
     public void readKeys(ByteReader input, int keyCount) {
+        if (isLoading) {
+            loadKeys(input, keyCount);
+            return;
+        }
         var keys = new KeyColumn();
         keys.reset(input.getBytes());
         while (keys.getSize() < keyCount && input.hasRemaining()) {
@@ -99,12 +108,34 @@ public final class KeyDictionary {
         }
     }
 
+    /**
+     * Makes {@link #readKeys} append each slot to its page, which needs no cache miss. No key can be looked up until
+     * {@link #finishLoading}.
+     */
+    public synchronized void startLoading() {
+        if (!isLoading) {
+            isLoading = true;
+            rebuildPages();
+        }
+    }
+
+    /** Moves the slots to where lookups find them, one page at a time. */
+    public synchronized void finishLoading() {
+        isLoading = false;
+        rebuildPages();
+    }
+
     /** Returns a new dictionary in which the key of {@code ids[i]} has the id {@code i}. */
     public KeyDictionary copyKeys(int[] ids) {
         var copy = new KeyDictionary(memory, hasher);
-        for (int id : ids) {
-            byte[] key = getKey(id);
-            copy.resolveId(hasher.computeHash(key), key, 0, key.length);
+        var keys = new ByteWriter();
+        for (int start = 0; start < ids.length; start += GROUP_SIZE) {
+            keys.clear();
+            long[] addresses = findAddresses(ids, start);
+            for (long address : addresses) {
+                arena.writeKey(address, keys);
+            }
+            copy.readKeys(keys.toReader(), addresses.length);
         }
         return copy;
     }
@@ -116,12 +147,70 @@ public final class KeyDictionary {
      * slots, then all records, so that the misses overlap.
      */
     public void resolveIds(KeyColumn keys, int[] ids) {
+        checkLoaded();
         for (int start = 0; start < keys.getSize(); start += GROUP_SIZE) {
             int count = Math.min(GROUP_SIZE, keys.getSize() - start);
             prefetchSlots(keys, start, count);
             prefetchRecords(keys, start, count);
             compareKeys(keys, start, count, ids);
         }
+    }
+
+    private synchronized void loadKeys(ByteReader input, int keyCount) {
+        for (int count = 0; count < keyCount && input.hasRemaining(); count++) {
+            int length = input.readVarintAsInt();
+            int offset = input.skip(length);
+            int hash = hasher.computeHash(input.getBytes(), offset, length);
+            IndexPage page = insertSlot(createSlot(hash, arena.addKey(input.getBytes(), offset, length)));
+            if (page.keyCount >= MAX_KEYS_PER_PAGE) {
+                splitPage(page, hash);
+            }
+        }
+    }
+
+    private void checkLoaded() {
+        if (isLoading) {
+            throw new IllegalStateException("the dictionary is still being loaded");
+        }
+    }
+
+    /** Each page takes only its own slots, so several threads can work on a large index. */
+    private void rebuildPages() {
+        Stream<IndexPage> pages = Arrays.stream(directory).distinct().toList().stream();
+        (directory.length < MIN_PARALLEL_PAGE_COUNT ? pages : pages.parallel()).forEach(page -> {
+            for (long slot : takeSlots(page)) {
+                insertSlot(slot);
+            }
+        });
+    }
+
+    /** Returns the page that has taken {@code slot}. */
+    private IndexPage insertSlot(long slot) {
+        IndexPage page = directory[getDirectoryIndex(getHash(slot))];
+        long address = isLoading ? page.address + (long) page.keyCount * Long.BYTES : findFreeSlotAddress(slot);
+        memory.putLong(address, slot);
+        page.keyCount++;
+        return page;
+    }
+
+    private long findFreeSlotAddress(long slot) {
+        long address = getFirstSlotAddress(getHash(slot));
+        for (long other; (other = memory.getLong(address)) != 0; address = getNextSlotAddress(address)) {
+            if (getHash(other) == getHash(slot)
+                    && Arrays.equals(arena.copyKey(getRecordAddress(other)), arena.copyKey(getRecordAddress(slot)))) {
+                throw new IllegalStateException(
+                        "the key with id=" + arena.getId(getRecordAddress(slot)) + " is defined twice");
+            }
+        }
+        return address;
+    }
+
+    /** Empties {@code page}. */
+    private long[] takeSlots(IndexPage page) {
+        long[] slots = copySlots(page);
+        page.keyCount = 0;
+        memory.clearPage(page.address);
+        return slots;
     }
 
     private int resolveId(int hash, byte[] bytes, int offset, int length) {
@@ -138,10 +227,20 @@ public final class KeyDictionary {
         return arena.getKeyCount() - 1;
     }
 
-    /** Returns what the index holds for {@code id}. */
-    synchronized long computeSlot(int id) {
-        long address = arena.findAddress(id);
-        return createSlot(hasher.computeHash(arena.copyKey(address)), address);
+    /** Returns what the index holds for each of {@code ids}. */
+    long[] computeSlots(int[] ids) {
+        long[] slots = new long[ids.length];
+        for (int start = 0, index = 0; start < ids.length; start += GROUP_SIZE) {
+            for (long address : findAddresses(ids, start)) {
+                slots[index++] = createSlot(hasher.computeHash(arena.copyKey(address)), address);
+            }
+        }
+        return slots;
+    }
+
+    /** Returns the addresses of the group of {@code ids} from {@code start}. */
+    private synchronized long[] findAddresses(int[] ids, int start) {
+        return arena.findAddresses(Arrays.copyOfRange(ids, start, Math.min(ids.length, start + GROUP_SIZE)));
     }
 
     private static long createSlot(int hash, long recordAddress) {
@@ -263,20 +362,13 @@ public final class KeyDictionary {
         }
         int span = directory.length >> page.depth;
         int start = getDirectoryIndex(hashInPage) & -span;
-        long[] slots = copySlots(page);
+        long[] slots = takeSlots(page);
         page.depth++;
-        page.keyCount = 0;
-        memory.clearPage(page.address);
         var upperPage = new IndexPage(memory.allocatePage(), page.depth);
         Arrays.fill(directory, start + span / 2, start + span, upperPage);
         Arrays.fill(pageAddresses, start + span / 2, start + span, upperPage.address);
         for (long slot : slots) {
-            long slotAddress = getFirstSlotAddress(getHash(slot));
-            while (memory.getLong(slotAddress) != 0) {
-                slotAddress = getNextSlotAddress(slotAddress);
-            }
-            memory.putLong(slotAddress, slot);
-            directory[getDirectoryIndex(getHash(slot))].keyCount++;
+            insertSlot(slot);
         }
     }
 

@@ -2,9 +2,11 @@ package io.edgetopk.site.storage.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.Run;
@@ -91,14 +93,26 @@ final class CountTableTest {
     }
 
     @Test
+    void loadingDetectsAKeyThatIsDefinedTwice() {
+        var dictionary = new KeyDictionary(memory, new KeyHasher(1));
+        var keys = new ByteWriter();
+        IntStream.of(1, 2, 1).forEach(key -> keys.writeByteArray(new byte[] {(byte) key}));
+        dictionary.startLoading();
+        dictionary.readKeys(keys.toReader(), 3);
+
+        assertThatThrownBy(() -> dictionary.findId(0, new byte[1])).hasMessageContaining("being loaded");
+        assertThatThrownBy(dictionary::finishLoading).hasMessageContaining("id=2 is defined twice");
+    }
+
+    @Test
     void deltasKeepTheSumOfEachPaneAndId() {
         var random = new SplittableRandom(1);
         var buffer = new DeltaBuffer();
         Map<List<Long>, Long> expected = new HashMap<>();
         Map<Long, List<Delta>> deltasByPane = new HashMap<>();
         for (int flushCount = 0; flushCount < 8; flushCount++) {
-            while (buffer.getFreeCount() > 0) {
-                int count = Math.min(buffer.getFreeCount(), random.nextInt(1, 20));
+            while (buffer.getSize() < 1 << 15) {
+                int count = random.nextInt(1, 20);
                 long pane = 1000L * random.nextInt(1 << flushCount);
                 int[] ids = random.ints(count, 0, 1 << random.nextInt(1, 29)).toArray();
                 long[] weights = flushCount > 2 && random.nextBoolean()
