@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Decides when the tables spill, and slows ingest while they do. */
 final class SpillPolicy {
     /** The fractions of the free memory that the new table may take at the start and at the end of a spill. */
-    private static final double FIRST_SPILL_ALLOWANCE = 0.15;
+    private static final double FIRST_SPILL_ALLOWANCE = 0.5;
 
     private static final double LAST_SPILL_ALLOWANCE = 0.9;
+
+    /** The fraction that the old table may still take while the spill is planned. */
+    private static final double PLAN_ALLOWANCE = 0.25;
 
     /** The tables also spill when this fraction of the keys is in no ranking any more, which is how those leave. */
     private static final double DEAD_KEY_FRACTION = 0.25;
@@ -29,12 +32,18 @@ final class SpillPolicy {
     /** How many dead keys make the running plan a spill. */
     private double minDeadKeyCount;
 
+    /** The least that the heap has left since the latest spill began. It is largest during a spill, so the next one allows for that. */
+    private long minAvailablePageBytes;
+
+    private long usedBytesAtPlan;
+
     private long droppedEntryCount;
     private boolean hasDeletedRanking;
 
     SpillPolicy(StoreSettings settings, Counts counts) {
         this.settings = settings;
         this.counts = counts;
+        minAvailablePageBytes = settings.tableBytes();
         hasDeletedRanking = counts.hasDeletionSinceSpill();
     }
 
@@ -66,6 +75,11 @@ final class SpillPolicy {
         droppedEntryCount = counts.getDictionary().getKeyCount();
     }
 
+    /** Call it before each {@link #pollSpill}, and also while a spill is running. */
+    void recordHeapSize() {
+        minAvailablePageBytes = Math.min(minAvailablePageBytes, settings.getAvailablePageBytes());
+    }
+
     boolean isPlanning() {
         return planTask != null;
     }
@@ -83,6 +97,7 @@ final class SpillPolicy {
         if (!isFull() && plan.deadKeyCount() < minDeadKeyCount) {
             return Optional.empty();
         }
+        minAvailablePageBytes = settings.getAvailablePageBytes();
         return Optional.of(plan.retainedIds());
     }
 
@@ -95,8 +110,11 @@ final class SpillPolicy {
         if (progress.isEmpty() && planTask == null) {
             return false;
         }
-        double allowance = FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.orElse(0);
-        long startBytes = progress.isPresent() ? counts.getUsedBytesAtSpill() : getSpillBytes();
+        double allowance = progress.isEmpty()
+                ? PLAN_ALLOWANCE
+                : FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.getAsDouble();
+        long startBytes =
+                progress.isPresent() ? counts.getUsedBytesAtSpill() : Math.max(usedBytesAtPlan, getSpillBytes());
         return counts.getUsedBytes() - startBytes > allowance * (getTableBytes() - startBytes);
     }
 
@@ -125,6 +143,7 @@ final class SpillPolicy {
             minDeadKeyCount = hasDeletedRanking ? 1 : deadKeyLimit;
             hasDeletedRanking = false;
             droppedEntryCount = 0;
+            usedBytesAtPlan = counts.getUsedBytes();
             planTask = counts.startSpillPlan();
         }
     }
@@ -138,13 +157,24 @@ final class SpillPolicy {
         return counts.getRankings().size() > 1 ? 2.0 / 3 : 0.75;
     }
 
-    /** Returns the limit of {@link Counts#getUsedBytes}, which is lower while queries or requests have grown the heap. */
+    /**
+     * Returns the limit of {@link Counts#getUsedBytes}. A spill keeps the room that it needs for the next table: no memory is freed
+     * before its end, so a lower limit would only stop ingest until then.
+     */
     private long getTableBytes() {
-        return Math.min(settings.tableBytes(), settings.getAvailablePageBytes() + counts.getChargedHeapBytes());
+        long spillLimitBytes =
+                planTask != null || counts.hasFrozenTables() ? (long) (usedBytesAtPlan / getSpillFraction(counts)) : 0;
+        return Math.max(
+                computeShareBytes(settings.getAvailablePageBytes()), Math.min(settings.tableBytes(), spillLimitBytes));
+    }
+
+    /** Returns the tables' share, which is lower while queries or requests have grown the heap. */
+    private long computeShareBytes(long availablePageBytes) {
+        return Math.min(settings.tableBytes(), availablePageBytes + counts.getChargedHeapBytes());
     }
 
     private long getSpillBytes() {
-        return (long) (getTableBytes() * getSpillFraction(counts));
+        return (long) (computeShareBytes(minAvailablePageBytes) * getSpillFraction(counts));
     }
 
     private boolean isFull() {

@@ -98,6 +98,7 @@ final class StoreMaintenance {
 
     /** A spill needs no logged keys but those that have counts, and drops the others. */
     private void startSnapshotIfDue() throws IOException {
+        spillPolicy.recordHeapSize();
         Snapshotter snapshotter = logged.getSnapshotter();
         if (snapshotter.isBusy()) {
             return;

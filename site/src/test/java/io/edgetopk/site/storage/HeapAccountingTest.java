@@ -50,6 +50,23 @@ final class HeapAccountingTest {
     }
 
     @Test
+    void heapThatGrowsDuringASpillDoesNotStopIngestAndBringsTheNextSpillForward() throws IOException {
+        var heapBytes = new AtomicLong(64L << 20);
+        var fixture = new StoreFixture(StoreSettings.forMemoryLimit(LIMIT_BYTES).withProcessHeap(heapBytes::get));
+        int firstBatchCount = commitUntilSpill(fixture, 1);
+
+        heapBytes.set(140L << 20);
+        for (int index = 0; index < 10; index++) {
+            assertThat(fixture.store.hasCapacity()).isTrue();
+            assertThat(commitNewKeys(fixture)).isInstanceOf(AppendResult.Saved.class);
+        }
+        fixture.finishTasks();
+        heapBytes.set(64L << 20);
+
+        assertThat(10 + commitUntilSpill(fixture, 2)).isLessThan(firstBatchCount * 2 / 3);
+    }
+
+    @Test
     void tablesKeepAQuarterOfTheLimit() {
         for (long limitBytes : List.of(16L << 20, 256L << 20, LIMIT_BYTES, 8L << 30)) {
             StoreSettings settings = StoreSettings.forMemoryLimit(limitBytes);
@@ -57,5 +74,21 @@ final class HeapAccountingTest {
             assertThat(settings.withProcessHeap(() -> 64L << 30).getAvailablePageBytes())
                     .isEqualTo(limitBytes / 4);
         }
+    }
+
+    /** Returns the number of batches. The spill is left running. */
+    private static int commitUntilSpill(StoreFixture fixture, int spillCount) {
+        int batchCount = 0;
+        for (; fixture.store.getStatistics().spillCount() < spillCount; batchCount++) {
+            while (!fixture.tasks.isEmpty()) {
+                fixture.tasks.remove().run();
+            }
+            commitNewKeys(fixture);
+        }
+        return batchCount;
+    }
+
+    private static AppendResult commitNewKeys(StoreFixture fixture) {
+        return fixture.commitKeys(createRandomKeys(fixture.random.nextLong(), BATCH_KEY_COUNT, KEY_LENGTH));
     }
 }
