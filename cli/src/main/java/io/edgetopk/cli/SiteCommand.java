@@ -73,7 +73,7 @@ final class SiteCommand implements Callable<Integer> {
     /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
     @Override
     public Integer call() throws IOException, InterruptedException {
-        new SiteServer(createSettings()).run(address -> {});
+        new SiteServer(createSettings()).enableWarmUp().run(address -> {});
         return 0;
     }
 

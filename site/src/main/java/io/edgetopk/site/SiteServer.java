@@ -10,8 +10,10 @@ import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.DiskReserve;
 import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.FileDisk;
+import io.edgetopk.site.warmup.WarmUpThread;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -61,6 +63,7 @@ public final class SiteServer {
     private final MergeRequests mergeRequests = new MergeRequests(wakeup);
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
     private volatile @Nullable SiteStatusReader monitor;
+    private boolean warmsUp;
 
     public SiteServer(SiteServerSettings settings) {
         this.settings = settings;
@@ -90,16 +93,32 @@ public final class SiteServer {
             if (!waitForDiskSpace(disk, replica)) {
                 return;
             }
-            var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
-            if (settings.mirrors().isEmpty()) {
-                runWithoutMirrors(replica, client);
-            } else {
-                var mirrorClient = new LinkClient(linkLoop, credentials, NodeRole.MIRROR, new LinkCounters());
-                runWithMirrors(replica, client, mirrorClient);
+            // An earlier run with mirrors can leave a half-installed copy, which must replace the log before it grows.
+            var recovery = new BackgroundTask<>(() -> {
+                replica.recover();
+                return replica;
+            });
+            storeThreads.execute(recovery);
+            try {
+                var client = new LinkClient(linkLoop, credentials, NodeRole.COORDINATOR, wan);
+                if (settings.mirrors().isEmpty()) {
+                    runWithoutMirrors(recovery, client);
+                } else {
+                    var mirrorClient = new LinkClient(linkLoop, credentials, NodeRole.MIRROR, new LinkCounters());
+                    runWithMirrors(recovery, client, mirrorClient);
+                }
+            } finally {
+                recovery.waitUntilDone();
             }
         } finally {
             storeThreads.shutdown();
         }
+    }
+
+    /** Makes {@link #run} warm up the JVM while it waits for the first events. It suits a site that has its own process. */
+    public SiteServer enableWarmUp() {
+        warmsUp = true;
+        return this;
     }
 
     /** Makes {@link #run} return after the group that it is saving. Thread-safe. */
@@ -150,18 +169,16 @@ public final class SiteServer {
         return DiskSpaceGate.waitUntilWritable(disk, queue, stopRequested::isDone);
     }
 
-    private void runWithoutMirrors(ReplicaDirectory replica, LinkClient client)
+    private void runWithoutMirrors(BackgroundTask<ReplicaDirectory> recovery, LinkClient client)
             throws IOException, InterruptedException {
         var links = new CoordinatorLinks(client, settings.coordinators(), wakeup);
-        // An earlier run with mirrors can leave a half-installed copy, which must replace the log before it grows.
-        replica.recover();
-        try (SiteStore store = replica.promote(new SecureRandom())) {
+        try (SiteStore store = recovery.getResult().promote(new SecureRandom())) {
             runWriter(store, Committer.forLocalDisk(store), links);
         }
     }
 
     /** The coordinator hears of the site only when its log is complete, which can take any time. */
-    private void runWithMirrors(ReplicaDirectory replica, LinkClient client, LinkClient mirrorClient)
+    private void runWithMirrors(BackgroundTask<ReplicaDirectory> recovery, LinkClient client, LinkClient mirrorClient)
             throws IOException, InterruptedException {
         List<LinkInbox> inboxes = new ArrayList<>();
         for (InetSocketAddress address : settings.mirrors()) {
@@ -169,7 +186,7 @@ public final class SiteServer {
             inboxes.add(mirrorInbox);
             mirrorClient.connectPersistently(address, mirrorInbox);
         }
-        replica.recover();
+        ReplicaDirectory replica = recovery.getResult();
         try (VolatileRecord record = SharedMemoryRecord.open(settings.dataDirectory());
                 var primary = new PrimaryProtocol(formatMirrorAddresses(), replica, record, new SecureRandom())) {
             var driver = new PrimaryDriver(primary, inboxes, mirrorApi);
@@ -204,6 +221,9 @@ public final class SiteServer {
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;
+        if (warmsUp) {
+            WarmUpThread.start(queue::isAccepting, queue::getWatermark);
+        }
         var unused = stopRequested.thenRun(writer::requestStop);
         try {
             writer.runUntilStopped();

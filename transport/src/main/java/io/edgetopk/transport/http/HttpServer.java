@@ -18,6 +18,7 @@ import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -57,14 +58,14 @@ public final class HttpServer {
     /** Its queue is bounded by the connections, each of which has one request in progress. */
     private final Executor largeBodyWorkers = ThreadPools.createOnDemandPool("large-body", MAX_LARGE_BODY_THREADS);
 
-    private HttpServer(EventLoops loops, HttpSettings settings, Router router, Metrics metrics) throws IOException {
+    HttpServer(List<? extends EventExecutor> loops, HttpSettings settings, Router router, Metrics metrics)
+            throws IOException {
         this.settings = settings;
         this.router = router;
         browserPolicy = new BrowserPolicy(settings);
         budget = new MemoryBudget(settings.limits().maxBufferedBytes());
-        long loopLimitBytes =
-                settings.limits().maxPendingBytes() / loops.listLoops().size();
-        loops.listLoops().forEach(loop -> pendingWrites.put(loop, new PendingWrites(loopLimitBytes, writeTotals)));
+        long loopLimitBytes = settings.limits().maxPendingBytes() / loops.size();
+        loops.forEach(loop -> pendingWrites.put(loop, new PendingWrites(loopLimitBytes, writeTotals)));
         tlsContext =
                 settings.https().isPresent() ? createTlsContext(settings.https().get(), metrics) : null;
     }
@@ -84,7 +85,7 @@ public final class HttpServer {
                     "refusing to serve HTTP on non-loopback address " + Addresses.format(settings.address())
                             + " without HTTPS and a token; add --https-cert (or a node's --https) and a token file, or --allow-insecure-http on a trusted network");
         }
-        var server = new HttpServer(loops, settings, router, metrics);
+        var server = new HttpServer(loops.listLoops(), settings, router, metrics);
         server.registerMetrics(metrics);
         return loops.listen(settings.address(), server::acceptConnection);
     }
@@ -127,7 +128,7 @@ public final class HttpServer {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of the close.
-    private void acceptConnection(Channel channel) {
+    void acceptConnection(Channel channel) {
         int excessCount = connectionCount.incrementAndGet() - settings.limits().maxConnections();
         channel.closeFuture().addListener(closed -> connectionCount.decrementAndGet());
         if (excessCount > MAX_REFUSED_CONNECTIONS) {
