@@ -1,5 +1,6 @@
 package io.edgetopk.cli;
 
+import io.edgetopk.protocol.ranking.QuantityParser;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.ITypeConverter;
@@ -12,6 +13,6 @@ final class DurationConverter implements ITypeConverter<Duration> {
 
     @Override
     public Duration convert(String text) {
-        return Duration.ofMillis(PARSER.parseQuantity(text));
+        return Duration.ofMillis(SizeConverter.convertQuantity(PARSER, text));
     }
 }

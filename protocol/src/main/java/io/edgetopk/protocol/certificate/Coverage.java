@@ -2,6 +2,9 @@ package io.edgetopk.protocol.certificate;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
 import java.util.List;
 
 /**
@@ -18,6 +21,7 @@ import java.util.List;
  * @param windowEndMs later than the time of every counted event, and not before the start
  * @param lacksInput true if a closing period has omitted an event that came too late, or a sender has not delivered all of it
  * @param findsLocators true if the site can find every key with a given locator, so that a locator's bound can be exact
+ * @param gaps the positions that a query leaves out, in order. Only a coverage that {@code lacksInput} has any.
  */
 public record Coverage(
         long first,
@@ -30,7 +34,8 @@ public record Coverage(
         long windowEndMs,
         List<MergedLog> mergedLogs,
         boolean lacksInput,
-        boolean findsLocators) {
+        boolean findsLocators,
+        List<Gap> gaps) {
     public static final long NO_WINDOW = Long.MIN_VALUE;
 
     /** At 10 Gbit/s, a site's ranking by bytes reaches this after 29 years. */
@@ -39,7 +44,27 @@ public record Coverage(
     /** The log of a retired site, whose events at {@code first..watermark} are included. */
     public record MergedLog(long logId, long first, long watermark) {}
 
-    /** Creates a coverage of a site that cannot find its keys by locator. */
+    /** The log positions {@code first..last}, none of whose records is later than {@code untilMs}. */
+    public record Gap(long first, long last, long untilMs) {
+        public static final int MAX_COUNT = 16;
+
+        public static void writeAll(BitWriter writer, List<Gap> gaps) {
+            writer.writeList(gaps, gap -> {
+                writer.writeUnsigned(gap.first);
+                writer.writeUnsigned(gap.last);
+                writer.writeLong(gap.untilMs);
+            });
+        }
+
+        public static List<Gap> readAll(BitReader reader) {
+            List<Gap> gaps =
+                    reader.readList(() -> new Gap(reader.readUnsigned(), reader.readUnsigned(), reader.readLong()));
+            checkRange("gap count", gaps.size(), 0, MAX_COUNT);
+            return List.copyOf(gaps);
+        }
+    }
+
+    /** Creates a coverage without gaps, of a site that cannot find its keys by locator. */
     public Coverage(
             long first,
             long watermark,
@@ -62,7 +87,8 @@ public record Coverage(
                 windowEndMs,
                 mergedLogs,
                 lacksInput,
-                false);
+                false,
+                List.of());
     }
 
     /** Creates a coverage that lacks no input. */
@@ -96,7 +122,24 @@ public record Coverage(
                 windowEndMs,
                 mergedLogs,
                 lacksInput,
-                newValue);
+                newValue,
+                gaps);
+    }
+
+    Coverage withGaps(List<Gap> newGaps) {
+        return new Coverage(
+                first,
+                watermark,
+                progress,
+                total,
+                weighted,
+                stopped,
+                windowStartMs,
+                windowEndMs,
+                mergedLogs,
+                lacksInput,
+                findsLocators,
+                newGaps);
     }
 
     public boolean hasWindow() {
@@ -107,7 +150,8 @@ public record Coverage(
     public boolean isGrowthOf(Coverage previous) {
         return windowStartMs == previous.windowStartMs
                 && previous.getExpiredUntil(this) == 0
-                && mergedLogs.equals(previous.mergedLogs);
+                && mergedLogs.equals(previous.mergedLogs)
+                && gaps.equals(previous.gaps);
     }
 
     /** Returns the weight that has left the counts between this coverage and {@code next}. */

@@ -127,10 +127,13 @@ final class CoverageCodec {
         });
         writer.writeBoolean(coverage.lacksInput());
         writer.writeBoolean(coverage.findsLocators());
+        if (coverage.lacksInput()) {
+            Coverage.Gap.writeAll(writer, coverage.gaps());
+        }
     }
 
     static Coverage readCoverage(BitReader reader) {
-        return new Coverage(
+        var coverage = new Coverage(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -142,7 +145,9 @@ final class CoverageCodec {
                 List.copyOf(reader.readList(
                         () -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned(), reader.readUnsigned()))),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                List.of());
+        return coverage.lacksInput() ? coverage.withGaps(Coverage.Gap.readAll(reader)) : coverage;
     }
 
     /** Assumes the mean weight and the filter's pass rate so far. */
@@ -164,6 +169,7 @@ final class CoverageCodec {
                 base.windowEndMs() + endSeconds * MS_PER_SECOND,
                 base.mergedLogs(),
                 base.lacksInput(),
-                base.findsLocators());
+                base.findsLocators(),
+                base.gaps());
     }
 }

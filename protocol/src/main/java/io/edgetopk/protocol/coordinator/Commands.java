@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.ranking.OmittedSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -70,6 +71,10 @@ public final class Commands {
 
     public static byte[] updatePeriods(PeriodUpdate update) {
         return CommandCodec.encode(new Command.UpdatePeriods(update));
+    }
+
+    public static byte[] updateQueries(QueryCommand command) {
+        return CommandCodec.encode(new Command.UpdateQueries(command));
     }
 
     /** {@code command} defines or deletes a ranking, or retires or resets a site. */

@@ -16,6 +16,7 @@ import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.ClosingPeriod;
 import io.edgetopk.protocol.coordinator.period.PeriodState;
+import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
@@ -220,6 +221,10 @@ public final class CoordinatorProtocol implements LinkProtocol {
         SortedMap<String, RankingStatus> views = new TreeMap<>();
         state.rankings.getCatalog().listRankings().forEach(entry -> views.put(entry.name(), getStatus(entry)));
         return views;
+    }
+
+    public QueryRegistry getQueries() {
+        return state.queries;
     }
 
     public RankingCatalog getCatalog() {

@@ -23,7 +23,8 @@ final class DefinitionFields {
             "grace",
             "k",
             "exact_counts",
-            "sites");
+            "sites",
+            "ttl");
 
     private final Map<String, ?> fields;
 
@@ -44,7 +45,8 @@ final class DefinitionFields {
                 reader.readWindow(),
                 reader.readValue("k", Integer.class, "an integer", RankingDefinition.DEFAULT_K),
                 reader.readValue("exact_counts", Boolean.class, "true or false", false),
-                reader.readSiteLabels());
+                reader.readSiteLabels(),
+                reader.readTtl());
     }
 
     static Map<String, Object> writeDefinition(RankingDefinition definition) {
@@ -72,6 +74,9 @@ final class DefinitionFields {
         fields.put("exact_counts", definition.exactCounts());
         if (!definition.siteLabels().isEmpty()) {
             fields.put("sites", definition.siteLabels());
+        }
+        if (definition.ttlMs() != RankingDefinition.NO_TTL) {
+            fields.put("ttl", Durations.formatDuration(definition.ttlMs()));
         }
         return fields;
     }
@@ -129,6 +134,18 @@ final class DefinitionFields {
             throw createError(name, fields.get(name), expected);
         }
         return durationMs;
+    }
+
+    private long readTtl() {
+        if (readText("ttl", "none").equalsIgnoreCase("none")) {
+            return RankingDefinition.NO_TTL;
+        }
+        String expected = "none, or a duration of 1s or more, such as 1h";
+        long ttlMs = readDuration("ttl", expected);
+        if (ttlMs == 0) {
+            throw createError("ttl", fields.get("ttl"), expected);
+        }
+        return ttlMs;
     }
 
     private long readGrace() {

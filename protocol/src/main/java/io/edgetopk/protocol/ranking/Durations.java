@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Converts between milliseconds and whole-second durations such as {@code 90s} and {@code 1h30m}. */
-final class Durations {
+public final class Durations {
     static final long SECOND_MS = 1000;
     static final long MINUTE_MS = 60 * SECOND_MS;
     static final long HOUR_MS = 60 * MINUTE_MS;
@@ -19,7 +19,7 @@ final class Durations {
     private Durations() {}
 
     /** Returns the duration in milliseconds, or -1 if {@code text} is not a duration. */
-    static long parseDuration(String text) {
+    public static long parseDuration(String text) {
         Matcher matcher = SYNTAX.matcher(text.toLowerCase(Locale.ROOT));
         if (!matcher.matches()) {
             return -1;
@@ -33,7 +33,7 @@ final class Durations {
     }
 
     /** Uses the largest unit that divides {@code durationMs}. */
-    static String formatDuration(long durationMs) {
+    public static String formatDuration(long durationMs) {
         for (int index = 0; index < UNITS_MS.length; index++) {
             if (durationMs % UNITS_MS[index] == 0 && (durationMs != 0 || UNITS_MS[index] == SECOND_MS)) {
                 return durationMs / UNITS_MS[index] + UNIT_NAMES.substring(index, index + 1);

@@ -5,13 +5,17 @@ import io.edgetopk.protocol.codec.BitWriter;
 import java.util.Map;
 
 /** Which settings of a requested definition keep the values of an existing ranking. */
-public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boolean zoneRules) {
-    public static final OmittedSettings NONE = new OmittedSettings(false, false, false, false);
+public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boolean zoneRules, boolean ttl) {
+    public static final OmittedSettings NONE = new OmittedSettings(false, false, false, false, false);
 
     /** Takes the JSON object of a definition, which never has zone rules. */
     public static OmittedSettings fromFields(Map<String, ?> fields) {
         return new OmittedSettings(
-                fields.get("k") == null, fields.get("exact_counts") == null, fields.get("grace") == null, true);
+                fields.get("k") == null,
+                fields.get("exact_counts") == null,
+                fields.get("grace") == null,
+                true,
+                fields.get("ttl") == null);
     }
 
     /** Returns {@code requested} with the omitted settings of {@code existing}, if both count the same events. */
@@ -32,7 +36,8 @@ public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boo
                 window,
                 (k ? existing : requested).k(),
                 (exactCounts ? existing : requested).exactCounts(),
-                requested.siteLabels());
+                requested.siteLabels(),
+                (ttl ? existing : requested).ttlMs());
     }
 
     public void write(BitWriter writer) {
@@ -40,10 +45,15 @@ public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boo
         writer.writeBoolean(exactCounts);
         writer.writeBoolean(grace);
         writer.writeBoolean(zoneRules);
+        writer.writeBoolean(ttl);
     }
 
     public static OmittedSettings read(BitReader reader) {
         return new OmittedSettings(
-                reader.readBoolean(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean());
     }
 }

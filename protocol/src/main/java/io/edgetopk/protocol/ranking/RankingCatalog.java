@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * lost all coordinator disks recovers it.
  *
  * <p>A calendar ranking has a second, internal entry with a {@link Window.Closing}, which proves its final answers.
- * Sites always count it, but it has certificates only while its period is due.
+ * Sites always count it, but it has certificates only while its period is due. Each running query is an internal entry with a {@link
+ * Window.Past}. The settings of the retained records are one with a {@link Window.Retention}, whose id lasts until they are purged.
  *
  * @param version increases with each change, also across rebuilds
  * @param allEntries the rankings in order of creation, and the internal entries
@@ -38,8 +39,16 @@ public record RankingCatalog(
 
     public static final int MAX_RANKINGS = 256;
 
+    /** The queries that can run at a time. */
+    public static final int MAX_QUERIES = 10;
+
     /** The limit with the internal entries. */
-    public static final int MAX_ENTRIES = 2 * MAX_RANKINGS;
+    public static final int MAX_ENTRIES = 2 * MAX_RANKINGS + MAX_QUERIES + 1;
+
+    public static final String RETENTION_NAME = "/records";
+
+    /** It precedes the id of a query in the name of its entry. */
+    public static final String QUERY_PREFIX = "/query/";
 
     /** No name of a ranking has a slash. */
     private static final String CLOSING_SUFFIX = "/closing";
@@ -72,7 +81,13 @@ public record RankingCatalog(
         }
 
         public boolean isInternal() {
-            return definition.window() instanceof Window.Closing;
+            return definition.window() instanceof Window.Closing
+                    || !definition.window().isLogged();
+        }
+
+        /** Returns when the ranking is deleted, or {@link Long#MAX_VALUE} if it has no time to live. */
+        public long getExpiryTimeMs() {
+            return definition.ttlMs() == RankingDefinition.NO_TTL ? Long.MAX_VALUE : createdAtMs + definition.ttlMs();
         }
 
         /** Returns the id under which a site keeps the counts. */
@@ -129,12 +144,32 @@ public record RankingCatalog(
     public List<Entry> entries() {
         return allEntries.stream()
                 .filter(entry -> !(entry.definition().window() instanceof Window.Closing closing) || closing.isDue())
+                .filter(entry -> !(entry.definition().window() instanceof Window.Retention))
                 .toList();
     }
 
     /** Returns the entries that operators have defined. */
     public List<Entry> listRankings() {
         return allEntries.stream().filter(entry -> !entry.isInternal()).toList();
+    }
+
+    public List<Entry> listQueries() {
+        return allEntries.stream()
+                .filter(entry -> entry.definition().window() instanceof Window.Past)
+                .toList();
+    }
+
+    /** Returns the entry of the retained records, unless the sites retain none. */
+    public Optional<Entry> findRetention() {
+        return findEntry(RETENTION_NAME);
+    }
+
+    /** Returns the catalog without the entries whose counts no log keeps. */
+    public RankingCatalog selectLogged() {
+        List<Entry> logged = allEntries.stream()
+                .filter(entry -> entry.definition().window().isLogged())
+                .toList();
+        return new RankingCatalog(version, logged, builtInFollowsOptions, sites);
     }
 
     /** Returns the catalog of a new cluster. */

@@ -4,8 +4,10 @@ import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import java.time.DateTimeException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 
@@ -15,9 +17,16 @@ import java.util.regex.Pattern;
  *
  * @param exactCounts true if each published count must be exact, not only the order
  * @param siteLabels the labels that a site must all have to be ranked
+ * @param ttlMs how long after its creation the ranking is deleted, or {@link #NO_TTL}
  */
 public record RankingDefinition(
-        RecordProjection projection, Window window, int k, boolean exactCounts, SortedMap<String, String> siteLabels) {
+        RecordProjection projection,
+        Window window,
+        int k,
+        boolean exactCounts,
+        SortedMap<String, String> siteLabels,
+        long ttlMs) {
+    public static final long NO_TTL = 0;
     public static final String DEFAULT_NAME = "default";
     public static final int DEFAULT_K = 100;
     public static final int MAX_K = 10_000;
@@ -33,7 +42,11 @@ public record RankingDefinition(
         /** The site labels precede the window's tag.  */
         SITE_LABELS,
         CALENDAR_WITH_RULES,
-        CLOSING
+        CLOSING,
+        PAST,
+        RETENTION,
+        /** The time to live precedes the site labels. */
+        TTL
     }
 
     public RankingDefinition {
@@ -41,6 +54,16 @@ public record RankingDefinition(
             throw new IllegalArgumentException("k=" + k + " must be in 1.." + MAX_K);
         }
         Labels.checkLabels("sites", siteLabels);
+    }
+
+    /** Creates a definition without a time to live. */
+    public RankingDefinition(
+            RecordProjection projection,
+            Window window,
+            int k,
+            boolean exactCounts,
+            SortedMap<String, String> siteLabels) {
+        this(projection, window, k, exactCounts, siteLabels, NO_TTL);
     }
 
     /** Creates a definition over all sites. */
@@ -70,11 +93,24 @@ public record RankingDefinition(
         return DefinitionFields.writeDefinition(this);
     }
 
-    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, the grace and the rules of its zone. */
+    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, {@code ttlMs}, the grace and the rules of its zone. */
     public boolean countsSameEvents(RankingDefinition other) {
         return projection.equals(other.projection)
                 && window.countsSameEvents(other.window)
                 && siteLabels.equals(other.siteLabels);
+    }
+
+    /** Returns each field that the ranking reads from a record, once. */
+    public List<String> listFieldNames() {
+        Set<String> names = new LinkedHashSet<>(projection.keyFields());
+        projection.conditions().forEach(condition -> names.add(condition.field()));
+        if (projection.weightField() != null) {
+            names.add(projection.weightField());
+        }
+        if (window instanceof Window.Past past) {
+            past.matches().forEach(match -> names.addAll(match.keyFields()));
+        }
+        return List.copyOf(names);
     }
 
     /** Returns whether a site with {@code labels} counts and reports this ranking. */
@@ -82,10 +118,10 @@ public record RankingDefinition(
         return labels.entrySet().containsAll(siteLabels.entrySet());
     }
 
-    /** Returns the definition with another window. The counts of a closing period are always exact. */
+    /** Returns the definition with another window. The counts of a closing period or a query are always exact. */
     public RankingDefinition withWindow(Window newWindow) {
-        return new RankingDefinition(
-                projection, newWindow, k, exactCounts || newWindow instanceof Window.Closing, siteLabels);
+        boolean isFinal = newWindow instanceof Window.Closing || newWindow instanceof Window.Past;
+        return new RankingDefinition(projection, newWindow, k, exactCounts || isFinal, siteLabels, ttlMs);
     }
 
     public void write(BitWriter writer) {
@@ -97,6 +133,10 @@ public record RankingDefinition(
             writer.writeString(condition.value());
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
+        if (ttlMs != NO_TTL) {
+            writer.writeEnum(Tag.TTL);
+            writer.writeUnsigned(ttlMs);
+        }
         if (!siteLabels.isEmpty()) {
             writer.writeEnum(Tag.SITE_LABELS);
             Labels.writeLabels(writer, siteLabels);
@@ -105,6 +145,15 @@ public record RankingDefinition(
             writer.writeEnum(Tag.SLIDING);
             writer.writeUnsigned(sliding.durationMs());
             writer.writeUnsigned(sliding.stepMs());
+        } else if (window instanceof Window.Past past) {
+            writer.writeEnum(Tag.PAST);
+            writer.writeLong(past.fromMs());
+            writer.writeLong(past.toMs());
+            writer.writeList(past.matches(), match -> match.write(writer));
+        } else if (window instanceof Window.Retention retention) {
+            writer.writeEnum(Tag.RETENTION);
+            writer.writeUnsigned(retention.durationMs());
+            writer.writeLong(retention.maxBytes());
         } else if (window instanceof Window.Closing closing) {
             writer.writeEnum(Tag.CLOSING);
             CalendarCodec.writeClosing(writer, closing);
@@ -130,22 +179,29 @@ public record RankingDefinition(
             List<Condition> conditions = reader.readList(() ->
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
-            Tag tag = reader.readEnum(Tag.class);
+            Tag firstTag = reader.readEnum(Tag.class);
+            long ttlMs = firstTag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
+            Tag tag = firstTag == Tag.TTL ? reader.readEnum(Tag.class) : firstTag;
             SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
             Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
-                case SITE_LABELS -> throw new MalformedDataException("the ranking definition repeats its site labels");
+                case SITE_LABELS, TTL ->
+                    throw new MalformedDataException("the ranking definition repeats its site labels or its ttl");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
                 case CALENDAR -> new Window.Calendar(reader.readEnum(Window.Period.class), reader.readString());
                 case CALENDAR_WITH_RULES -> CalendarCodec.readCalendar(reader);
                 case CLOSING -> CalendarCodec.readClosing(reader);
+                case PAST ->
+                    new Window.Past(reader.readLong(), reader.readLong(), reader.readList(() -> KeyMatch.read(reader)));
+                case RETENTION -> new Window.Retention(reader.readUnsigned(), reader.readLong());
             };
             return new RankingDefinition(
                     new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),
                     window,
                     reader.readInt("k"),
                     reader.readBoolean(),
-                    siteLabels);
+                    siteLabels,
+                    ttlMs);
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
         }

@@ -41,7 +41,7 @@ public record RecordProjection(
         }
     }
 
-    static void checkFieldName(String parameter, String name) {
+    public static void checkFieldName(String parameter, String name) {
         checkText(parameter, name);
         if (name.isEmpty() || !name.equals(name.strip()) || name.contains(",")) {
             throw new IllegalArgumentException(

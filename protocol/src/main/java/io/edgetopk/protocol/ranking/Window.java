@@ -6,6 +6,7 @@ import static io.edgetopk.protocol.ranking.Durations.MINUTE_MS;
 import static io.edgetopk.protocol.ranking.Durations.SECOND_MS;
 import static io.edgetopk.protocol.ranking.Durations.formatDuration;
 
+import io.edgetopk.protocol.Key;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,6 +14,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,11 @@ public sealed interface Window {
 
     default boolean isAllTime() {
         return this instanceof All;
+    }
+
+    /** Returns true if the sites' logs keep the counts of this window. */
+    default boolean isLogged() {
+        return !(this instanceof Past || this instanceof Retention);
     }
 
     /** All time, which is one pane. */
@@ -269,6 +276,80 @@ public sealed interface Window {
         @Override
         public long getPaneEndMs(long timeMs) {
             return calendar.getPaneEndMs(timeMs);
+        }
+    }
+
+    /**
+     * The times {@code [fromMs, toMs)} of a query, which are one pane. It is the window of an internal ranking, which each site counts from
+     * its retained records. Until a site has finished, its cut is empty and ends before {@code toMs}, in proportion to its progress.
+     *
+     * @param matches what a record must meet besides the conditions
+     */
+    record Past(long fromMs, long toMs, List<KeyMatch> matches) implements Window {
+        // Every site receives the keys.
+        private static final int MAX_MATCH_COUNT = 8;
+        private static final int MAX_MATCH_BYTES = 2 * Key.MAX_LENGTH;
+
+        public Past {
+            matches = List.copyOf(matches);
+            if (fromMs < 1 || toMs <= fromMs) {
+                throw new IllegalArgumentException("from=" + Instant.ofEpochMilli(fromMs)
+                        + " must be after 1970 and before to=" + Instant.ofEpochMilli(toMs));
+            } else if (matches.size() > MAX_MATCH_COUNT
+                    || matches.stream()
+                                    .mapToInt(match -> match.key().getLength())
+                                    .sum()
+                            > MAX_MATCH_BYTES) {
+                throw new IllegalArgumentException(
+                        "match may have " + MAX_MATCH_COUNT + " values, of " + MAX_MATCH_BYTES + " bytes in all");
+            }
+        }
+
+        @Override
+        public long getStartMs(long nowMs) {
+            return fromMs;
+        }
+
+        @Override
+        public long getPaneStartMs(long timeMs) {
+            return fromMs;
+        }
+
+        @Override
+        public long getPaneEndMs(long timeMs) {
+            return toMs;
+        }
+    }
+
+    /**
+     * The records that each site keeps: those that it has saved in the last {@code durationMs}, within {@code maxBytes}. It is the window of
+     * an internal entry, whose key fields are the retained fields, and which has neither counts nor certificates.
+     */
+    record Retention(long durationMs, long maxBytes) implements Window {
+        private static final long MIN_BYTES = 1 << 20;
+
+        public Retention {
+            if (durationMs < MINUTE_MS || durationMs > Sliding.MAX_DURATION_MS) {
+                throw new IllegalArgumentException(
+                        "retention=" + formatDuration(durationMs) + " must be from 1m to 7d");
+            } else if (maxBytes < MIN_BYTES) {
+                throw new IllegalArgumentException("max_size=" + maxBytes + " must be at least 1MiB");
+            }
+        }
+
+        @Override
+        public long getStartMs(long nowMs) {
+            return nowMs - durationMs;
+        }
+
+        @Override
+        public long getPaneStartMs(long timeMs) {
+            return timeMs;
+        }
+
+        @Override
+        public long getPaneEndMs(long timeMs) {
+            return timeMs + 1;
         }
     }
 }

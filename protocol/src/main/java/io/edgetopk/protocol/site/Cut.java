@@ -44,6 +44,15 @@ public interface Cut {
         }
     }
 
+    /** A read has failed, and the store can seal another cut. The site then starts a new session. */
+    final class UnreadableException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public UnreadableException(String message) {
+            super(message);
+        }
+    }
+
     /** The offsets of the dormant keys. */
     interface Offsets {
         /** The result of {@link #find} for a key that is not dormant. */

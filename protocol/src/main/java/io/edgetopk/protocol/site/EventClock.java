@@ -38,6 +38,10 @@ final class EventClock {
     long readTimeMs(long nowMs) {
         usedTimesMs.accept(nowMs);
         usedOffsetsMs.accept(offsetMs);
+        return peekTimeMs(nowMs);
+    }
+
+    long peekTimeMs(long nowMs) {
         return nowMs + offsetMs;
     }
 

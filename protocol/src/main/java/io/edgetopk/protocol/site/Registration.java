@@ -3,6 +3,7 @@ package io.edgetopk.protocol.site;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.ranking.Labels;
@@ -45,6 +46,11 @@ public record Registration(
 
     /** Returns the rankings whose counts the log has. */
     public RankingCatalog getCountedRankings() {
+        return getReportedRankings().selectLogged();
+    }
+
+    /** Returns the counted rankings, and the queries that select the site. */
+    public RankingCatalog getReportedRankings() {
         return catalog.selectForSite(labels, retainedCountsIds);
     }
 

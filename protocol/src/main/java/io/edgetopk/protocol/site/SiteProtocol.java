@@ -188,6 +188,8 @@ public final class SiteProtocol implements LinkProtocol {
                 dispatchResult(result, nowMs, output);
             } catch (MalformedDataException invalidPlan) {
                 closeLink(getLeaderLinkId().orElseThrow(), invalidPlan, nowMs, output);
+            } catch (Cut.UnreadableException unreadable) {
+                getLeaderLinkId().ifPresent(linkId -> closeLink(linkId, unreadable.toString(), nowMs, output));
             }
         });
     }
@@ -202,6 +204,11 @@ public final class SiteProtocol implements LinkProtocol {
     /** Returns the time of a batch that is saved now. Call it for no other purpose: see {@link EventClock}. */
     public long getEventTimeMs(long nowMs) {
         return eventClock.readTimeMs(nowMs);
+    }
+
+    /** Returns the same time for any purpose but a batch. */
+    public long peekEventTimeMs(long nowMs) {
+        return eventClock.peekTimeMs(nowMs);
     }
 
     /** Returns why the site must not acknowledge events now, if there is a reason. */
@@ -392,7 +399,7 @@ public final class SiteProtocol implements LinkProtocol {
                 update.catalog(),
                 saved.labels(),
                 saved.retainedCountsIds());
-        RankingCatalog counted = received.getCountedRankings();
+        RankingCatalog counted = received.getReportedRankings();
         if (saved.catalog().isNewerThan(update.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
@@ -424,7 +431,7 @@ public final class SiteProtocol implements LinkProtocol {
             handleResume(task.linkId(), resume, nowMs, output);
         } else {
             Reporter session = Objects.requireNonNull(reporter);
-            RankingCatalog counted = task.registration().getCountedRankings();
+            RankingCatalog counted = task.registration().getReportedRankings();
             dropDeletedStreams(counted, output);
             if (!startStreams(
                     session,

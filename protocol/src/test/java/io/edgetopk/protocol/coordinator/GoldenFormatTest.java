@@ -110,7 +110,7 @@ class GoldenFormatTest {
         for (Command command : List.of(
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), List.of(5), updates),
                 new Initialize(77, 32, List.of("s1")),
-                new PutRanking("errors", DEFINITION, new OmittedSettings(true, false, false, true)),
+                new PutRanking("errors", DEFINITION, new OmittedSettings(true, false, false, true, false)),
                 new DeleteRanking("errors"))) {
             byte[] bytes = CommandCodec.encode(command);
             assertThat(CommandCodec.decode(bytes)).usingRecursiveComparison().isEqualTo(command);

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.Precondition;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.MergeSource;
@@ -46,6 +47,8 @@ public sealed interface Command {
     record Conditional(Precondition precondition, Command command) implements Command {}
 
     record UpdatePeriods(PeriodUpdate update) implements Command {}
+
+    record UpdateQueries(QueryCommand command) implements Command {}
 
     /**
      * What the leader has learned from the sites. It takes effect only in {@code term}, whose clock its times use, and

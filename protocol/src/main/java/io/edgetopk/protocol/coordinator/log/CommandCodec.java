@@ -24,6 +24,7 @@ import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.Command.UpdatePeriods;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.message.ReportCodec;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
@@ -43,7 +44,8 @@ public final class CommandCodec {
         PUT_RANKING,
         DELETE_RANKING,
         UPDATE_PERIODS,
-        CONDITIONAL
+        CONDITIONAL,
+        UPDATE_QUERIES
     }
 
     private enum UpdateType {
@@ -97,6 +99,9 @@ public final class CommandCodec {
         } else if (command instanceof UpdatePeriods change) {
             writer.writeEnum(CommandType.UPDATE_PERIODS);
             change.update().write(writer);
+        } else if (command instanceof Command.UpdateQueries change) {
+            writer.writeEnum(CommandType.UPDATE_QUERIES);
+            change.command().write(writer);
         } else if (command instanceof Barrier barrier) {
             writer.writeEnum(CommandType.BARRIER);
             writer.writeEnum(barrier.cause());
@@ -128,6 +133,7 @@ public final class CommandCodec {
             case PUT_RANKING ->
                 new PutRanking(reader.readString(), RankingDefinition.read(reader), OmittedSettings.read(reader));
             case DELETE_RANKING -> new DeleteRanking(reader.readString());
+            case UPDATE_QUERIES -> new Command.UpdateQueries(QueryCommand.read(reader));
             case UPDATE_PERIODS -> new UpdatePeriods(PeriodUpdate.read(reader));
         };
     }

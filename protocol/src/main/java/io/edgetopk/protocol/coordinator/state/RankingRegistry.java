@@ -180,7 +180,7 @@ public final class RankingRegistry {
                 existing == null ? put.definition() : put.omitted().resolveDefinition(put.definition(), existing);
         if (existing != null && !existing.countsSameEvents(definition)) {
             return "ranking " + put.name()
-                    + " exists with another definition, of which only k, exact_counts and grace can change:"
+                    + " exists with another definition, of which only k, exact_counts, grace and ttl can change:"
                     + " delete it first, or choose another name";
         } else if (existing == null && catalog.listRankings().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
@@ -191,6 +191,11 @@ public final class RankingRegistry {
                         .isPresent()) {
             return "ranking " + put.name() + " has counted an open period by other rules of time_zone="
                     + calendar.zoneId() + " than this coordinator has: delete it first";
+        } else if (existing != null
+                && definition.ttlMs() != existing.ttlMs()
+                && definition.ttlMs() != RankingDefinition.NO_TTL
+                && catalog.findEntry(put.name()).orElseThrow().createdAtMs() + definition.ttlMs() <= createdAtMs) {
+            return "ttl counts from the creation of ranking " + put.name() + ", and would delete it at once";
         } else if (!definition.equals(existing)) {
             RankingCatalog updated =
                     catalog.withRanking(getNextVersion(versionEra), put.name(), definition, createdAtMs);
@@ -247,7 +252,7 @@ public final class RankingRegistry {
         return null;
     }
 
-    private int getNextVersion(int versionEra) {
+    int getNextVersion(int versionEra) {
         return Math.max(catalog.version() + 1, VersionEra.getMinCatalogVersion(versionEra));
     }
 }

@@ -73,6 +73,7 @@ public final class ReplicatedState {
 
     public final RollbackCheck rollbackCheck = new RollbackCheck(rankings, sites);
     public final Revisions revisions = new Revisions(this);
+    public final QueryRegistry queries = new QueryRegistry(this);
 
     /** The id is the secret of the locators: it is random, known to both ends of every session, and kept by a rebuild. */
     void setClusterId(long newClusterId, int locatorBits) {
@@ -115,6 +116,7 @@ public final class ReplicatedState {
     }
 
     public Result apply(Stamp stamp, Command command, ParallelRunner runner) {
+        long elapsedMs = stamp.term() == term ? Math.max(0, stamp.monotonicMs() - monotonicMs) : 0;
         advanceClock(stamp);
         int catalogVersion = rankings.catalog.version();
         Map<String, String> rejectedSites = new LinkedHashMap<>();
@@ -164,6 +166,7 @@ public final class ReplicatedState {
                 .forEach(ranking -> ranking.lateAdoptions.update(ranking, () -> clock.getLatestTimeMs(sites.getAll())));
         rollbackCheck.releaseAnswersIfDue();
         publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
+        queries.update(elapsedMs, stamp.epochMs());
         return new Result(error, rejectedSites, outdatedSites);
     }
 
@@ -369,6 +372,7 @@ public final class ReplicatedState {
             return applyInitialize(initialize, stamp.epochMs());
         } else if (command instanceof PutRanking
                 || command instanceof DeleteRanking
+                || command instanceof Command.UpdateQueries
                 || command instanceof UpdatePeriods) {
             return applyCatalogChange(command, stamp.epochMs());
         }
@@ -388,6 +392,8 @@ public final class ReplicatedState {
         } else if (!sites.getAwaitedIds().isEmpty()) {
             return "the rebuilt or restored cluster recovers its rankings from the sites, and these have not reported yet: "
                     + String.join(", ", sites.getAwaitedIds());
+        } else if (command instanceof Command.UpdateQueries change) {
+            return queries.applyCommand(change.command(), createdAtMs);
         } else if (command instanceof UpdatePeriods change) {
             String refusal = rankings.setClosings(change.update(), sites.versionEra, sites.getAll());
             if (refusal == null) {

@@ -34,6 +34,7 @@ public final class SnapshotCodec {
         state.revisions.write(header);
         state.rollbackCheck.write(header);
         state.periods.write(header);
+        state.queries.write(header);
         header.writeUnsigned(state.sites.versionEra);
         header.writeBoolean(state.sites.hasChanges);
         header.writeUnsigned(state.rankings.maxDeletedVersion);
@@ -71,6 +72,7 @@ public final class SnapshotCodec {
         state.revisions.read(reader);
         state.rollbackCheck.read(reader);
         state.periods = PeriodLedger.read(reader);
+        state.queries.read(reader);
         state.sites.versionEra = reader.readInt("versionEra");
         state.sites.hasChanges = reader.readBoolean();
         state.rankings.maxDeletedVersion = reader.readUnsigned();
