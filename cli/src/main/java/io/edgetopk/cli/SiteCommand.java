@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +20,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "site", description = "Run one site: save and count its events, and report to the coordinator.")
 final class SiteCommand implements Callable<Integer> {
+    private static final long STOP_TIMEOUT_MS = 1000;
+
     private static final int BYTES_PER_KILOBIT = 125;
 
     @Mixin
@@ -70,10 +74,21 @@ final class SiteCommand implements Callable<Integer> {
     @Mixin
     private HttpServerOptions httpOptions = new HttpServerOptions(7100);
 
-    /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
+    /** An acknowledged event is durable, so a signal waits only briefly, for the retained records that are still in memory. */
     @Override
     public Integer call() throws IOException, InterruptedException {
-        new SiteServer(createSettings()).run(address -> {});
+        var server = new SiteServer(createSettings());
+        var stopped = new CompletableFuture<Boolean>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            server.requestStop();
+            stopped.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        }));
+        try {
+            server.run(address -> {});
+        } finally {
+            stopped.complete(true);
+        }
         return 0;
     }
 

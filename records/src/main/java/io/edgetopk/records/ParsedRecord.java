@@ -34,7 +34,7 @@ public final class ParsedRecord {
     private boolean isAscii;
     private boolean hasAmbiguousHost;
 
-    ParsedRecord(List<String> fieldNames) {
+    public ParsedRecord(List<String> fieldNames) {
         this(fieldNames, null);
     }
 
@@ -150,7 +150,7 @@ public final class ParsedRecord {
     }
 
     /** {@code isAsciiLine} is true if the next record's text has neither a line feed nor a non-ASCII byte. */
-    void clear(boolean isAsciiLine) {
+    public void clear(boolean isAsciiLine) {
         for (int index = 0; index < ends.length; index++) {
             ends[index] = ABSENT;
         }
@@ -162,7 +162,7 @@ public final class ParsedRecord {
     }
 
     /** Does nothing if {@code index} is -1. */
-    void setField(int index, byte[] bytes, int start, int end) {
+    public void setField(int index, byte[] bytes, int start, int end) {
         if (index >= 0) {
             if (buffers[index] != bytes) { // Avoids the collector's write barrier.
                 buffers[index] = bytes;
@@ -172,7 +172,7 @@ public final class ParsedRecord {
         }
     }
 
-    void removeField(int index) {
+    public void removeField(int index) {
         ends[index] = ABSENT;
     }
 

@@ -120,6 +120,10 @@ final class SiteProtocolDriver implements LinkListener {
         return protocol.getEventTimeMs(SiteWriter.getNowMs());
     }
 
+    long peekEventTimeMs() {
+        return protocol.peekEventTimeMs(SiteWriter.getNowMs());
+    }
+
     InputProgress getInputProgress() {
         return protocol.getInputProgress();
     }

@@ -61,6 +61,10 @@ record SiteStatusReader(
         addGauge(metrics, "cold_bytes", "Size of the cold-key files.", StoreStatistics::coldBytes);
         addGauge(metrics, "log_bytes", "Log written since the last snapshot.", StoreStatistics::logBytes);
         addGauge(metrics, "senders", "Producers and sources in memory.", StoreStatistics::senderCount);
+        addGauge(metrics, "retained_bytes", "Size of the retained records.", s ->
+                (double) s.retained().byteCount());
+        addCounter(metrics, "unretained_records", "Records that could not be retained.", s ->
+                (double) s.retained().droppedCount());
         addCounter(metrics, "disk_written_bytes", "Bytes written to the disk.", StoreStatistics::writtenBytes);
         addCounter(metrics, "commits", "Groups of batches synced.", StoreStatistics::commitCount);
         addCounter(metrics, "snapshots", "Snapshots written.", StoreStatistics::snapshotCount);

@@ -20,6 +20,7 @@ final class SiteWriter {
     private final WindowExpiry expiry;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
+    private long nextRetentionMs;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
@@ -99,6 +100,10 @@ final class SiteWriter {
 
     private void maintainStore() {
         store.maintain();
+        if (getNowMs() >= nextRetentionMs) { // A store without capacity is maintained far more often.
+            store.maintainRetainedRecords(driver.peekEventTimeMs());
+            nextRetentionMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
+        }
         statistics = store.getStatistics();
         nextMaintenanceMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
     }

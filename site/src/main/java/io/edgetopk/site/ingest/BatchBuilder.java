@@ -10,6 +10,7 @@ import io.edgetopk.site.ingest.IngestOptions.SourceFields;
 import io.edgetopk.site.ingest.otlp.OtlpLogs;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.transport.http.HttpException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
@@ -47,6 +48,8 @@ final class BatchBuilder implements RecordHandler {
     /** The index of a log record's time in the envelope, or -1 if the body is not OTLP. */
     private final int otlpTimeIndex;
 
+    private final @Nullable FieldBuffer retainedFields;
+
     private int untimedCount;
     private int lastLine;
 
@@ -67,6 +70,10 @@ final class BatchBuilder implements RecordHandler {
         batch.reset(body);
         keyBuffer = new KeyBuffer(bodyLength, memoryReserver);
         projector = new RecordProjector(active, reader.getRecord(), batch, keyBuffer, !format.isPlainKeys());
+        retainedFields = active.retainedFields().isEmpty()
+                ? null
+                : new FieldBuffer(active.retainedFields(), reader.getRecord(), bodyLength);
+        batch.setRetainedFields(retainedFields);
         otlpTimeIndex = options.isOtlp() ? reader.getEnvelope().findIndex(OtlpLogs.TIME_FIELD) : -1;
         boolean hasEventTimes = format.hasEventTimes() || options.isOtlp();
         timesMs = hasEventTimes && active.needsEventTimes() ? new LongArrayList() : null;
@@ -110,6 +117,9 @@ final class BatchBuilder implements RecordHandler {
             handleRejection(line, Rejection.MISSING_FIELD);
         } else {
             checkLimits();
+            if (retainedFields != null) {
+                retainedFields.addRecord();
+            }
             if (timesMs != null) {
                 long timeMs = record.getTimeMs() == ParsedRecord.NO_TIME ? readOtlpTimeMs() : record.getTimeMs();
                 timesMs.add(timeMs);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Adds the current record to a batch: its field {@code key}, and its key and weight in every other projection.
@@ -72,7 +73,11 @@ final class RecordProjector {
     }
 
     static List<String> listFieldNames(ActiveProjections active) {
-        return ProjectionIndex.getFor(active).getFieldNames();
+        List<String> names = ProjectionIndex.getFor(active).getFieldNames();
+        return active.retainedFields().isEmpty()
+                ? names
+                : Stream.concat(names.stream(), active.retainedFields().stream())
+                        .toList();
     }
 
     /** A projection takes three bits, with a margin. */

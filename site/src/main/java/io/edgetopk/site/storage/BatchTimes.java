@@ -51,6 +51,11 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
         return equals(NONE) ? 0 : Math.max(checkedMs + RESOLUTION_MS, untilMs) - 1;
     }
 
+    /** Returns an upper bound on the times of all batches, except those of a clock that was wrong. It is {@code unknownMs} if the log has no times. */
+    long boundAllTimesMs(long unknownMs) {
+        return equals(NONE) ? unknownMs : getMaxTimeMs() + TOLERANCE_MS;
+    }
+
     /** Adds the unchecked times to {@code correction} with their true times, which lie between the checked time and the present. */
     ClockCorrection extendCorrection(ClockCorrection correction) {
         if (untilMs == 0) {
@@ -62,6 +67,12 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
                 correction.latestTimeMs(),
                 Math.min(Math.min(fromMs, checkedMs), correction.untilMs() == 0 ? fromMs : correction.fromMs()),
                 Math.max(Math.max(untilMs, correction.untilMs()), agreedMs));
+    }
+
+    /** Returns the times once {@code correction} has judged the unchecked ones. Those that precede it still bound the latest batch. */
+    BatchTimes applyCorrection(ClockCorrection correction) {
+        long agreedMs = correction.latestTimeMs() - TOLERANCE_MS;
+        return new BatchTimes(Math.max(checkedMs, Math.min(untilMs - RESOLUTION_MS, agreedMs)), 0, 0);
     }
 
     /** Returns what the unchecked times may have done to the windows of a log that no process will check again. */

@@ -12,9 +12,12 @@ import io.edgetopk.site.storage.dedup.StreamRange;
 import io.edgetopk.site.storage.dedup.StreamState;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.retained.FieldBuffer;
+import io.edgetopk.site.storage.retained.RetainedBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +51,7 @@ final class CommitGroup implements SenderStates {
     // The state as it will be after this group.
     private final Map<Sender, long[]> senderStates = new HashMap<>();
     private final Map<RankingCounts, Long> totalsByRanking = new HashMap<>();
+    private final List<RetainedBatch> retainedBatches = new ArrayList<>();
     private @Nullable BatchTimes batchTimes;
     private long recordCount;
     private long futureEventCount;
@@ -85,6 +89,11 @@ final class CommitGroup implements SenderStates {
     /** Returns the times of the log's batches after this group. */
     BatchTimes getBatchTimes() {
         return batchTimes == null ? state.getBatchTimes() : batchTimes;
+    }
+
+    /** Returns the batches of this group that have retained fields, with their new records alone. */
+    List<RetainedBatch> getRetainedBatches() {
+        return retainedBatches;
     }
 
     /** See {@link BatchTimes}. */
@@ -154,6 +163,7 @@ final class CommitGroup implements SenderStates {
         records.clear();
         senderStates.clear();
         totalsByRanking.clear();
+        retainedBatches.clear();
         batchTimes = null;
         recordCount = 0;
         futureEventCount = 0;
@@ -299,6 +309,7 @@ final class CommitGroup implements SenderStates {
     }
 
     private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {
+        BatchTimes priorTimes = getBatchTimes();
         if (newRecords.length > 0) {
             writeBatchTime(batch.getTimeMs());
         }
@@ -315,11 +326,23 @@ final class CommitGroup implements SenderStates {
                 RankingOutcomes.markOverLimit(batch, state, ranking -> !selected.contains(ranking));
             }
             encoder.writeRecords(batch, newRecords, selected);
+            retainRecords(batch, newRecords, priorTimes);
             recordCount += newRecords.length;
             futureEventCount += batch.countFutureEvents(newRecords);
         }
         int repeatedCount = batch.getEventCount() - newRecords.length;
         return new AppendResult.Saved(first, getEndWatermark(), false, repeatedCount, batch.getTimeMs());
+    }
+
+    private void retainRecords(EventBatch batch, int[] newRecords, BatchTimes priorTimes) {
+        FieldBuffer fields = batch.getRetainedFields();
+        if (fields != null) {
+            var timesMs = new long[newRecords.length];
+            Arrays.setAll(timesMs, index -> batch.getEventTimeMs(newRecords[index]));
+            long priorTimeMs = priorTimes.boundAllTimesMs(batch.getTimeMs());
+            retainedBatches.add(new RetainedBatch(
+                    fields, getEndWatermark() + 1, newRecords, timesMs, batch.getTimeMs(), priorTimeMs));
+        }
     }
 
     private void writeBatchTime(long timeMs) {

@@ -10,6 +10,7 @@ import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.log.WriteAheadLog;
+import io.edgetopk.site.storage.retained.RetainedRecords;
 import io.edgetopk.site.storage.run.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,33 +44,43 @@ final class DurableSiteStore implements SiteStore {
     private final FrameWriter frames;
     private final StoreMaintenance maintenance;
     private final RegistrationWriter registrations;
+    private final RetainedRecords retained;
+    private final long logHeadroomBytes;
     private Phase phase = Phase.APPENDING;
     private long commitCount;
     private long futureEventCount;
 
-    private DurableSiteStore(LoggedState logged, StoreSettings settings) throws IOException {
+    private DurableSiteStore(LoggedState logged, StoreSettings settings, FrameWriter frames) throws IOException {
         this.logged = logged;
         state = logged.getState();
         counts = state.getCounts();
         log = logged.getLog();
         group = new CommitGroup(state, logged.getDirectory().getDisk());
         reserve = logged.getReserve();
-        frames = new FrameWriter(logged);
+        this.frames = frames;
         maintenance = new StoreMaintenance(settings, logged, frames);
         registrations = new RegistrationWriter(state, group, frames, maintenance);
+        logHeadroomBytes = settings.getLogHeadroomBytes();
+        retained = new RetainedRecords(
+                logged.getDirectory(),
+                state.getHistory(),
+                counts.getDictionary().getHasher(),
+                settings.getQueryTableBytes(),
+                registrations.getCatalog(),
+                this::getLogEnd);
     }
 
     static SiteStore startIncarnation(LoggedState logged, StoreSettings settings, RandomGenerator random)
             throws IOException {
-        var store = new DurableSiteStore(logged, settings);
-        var incarnation = new History.Incarnation(generateId(random), store.getWatermark(), store.log.getEndPosition());
-        boolean isSaved = store.frames.trySaveRecord(output -> LogRecords.writeIncarnation(output, incarnation));
-        if (!isSaved) {
-            store.close();
+        var frames = new FrameWriter(logged);
+        var incarnation = new History.Incarnation(
+                generateId(random), logged.getWatermark(), logged.getLog().getEndPosition());
+        if (!frames.trySaveRecord(output -> LogRecords.writeIncarnation(output, incarnation))) {
+            logged.close();
             throw new IOException("cannot start a new incarnation: " + DISK_FULL.message());
         }
-        store.reserve.restore();
-        return store;
+        logged.getReserve().restore();
+        return new DurableSiteStore(logged, settings, frames);
     }
 
     static long generateId(RandomGenerator random) {
@@ -156,6 +167,7 @@ final class DurableSiteStore implements SiteStore {
         commitCount += group.getRecords().getSize() > 0 ? 1 : 0;
         futureEventCount += group.getFutureEventCount();
         frames.applyRecords(group.getRecords());
+        group.getRetainedBatches().forEach(retained::addBatch);
         group.clearRecords();
         phase = Phase.COUNTED;
     }
@@ -167,9 +179,20 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public void maintainRetainedRecords(long eventTimeMs) {
+        // A snapshot writes the tables, and a merge can rewrite all runs.
+        long countBytes = counts.getUsedBytes()
+                + counts.listRuns().stream().mapToLong(Run::getSize).sum();
+        retained.maintain(eventTimeMs, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+    }
+
+    @Override
     public void advanceWindows(Map<Integer, Long> windowStartsMsById) {
         var records = new ByteWriter();
         windowStartsMsById.forEach((rankingId, windowStartMs) -> {
+            if (retained.isQuery(rankingId)) {
+                return;
+            }
             RankingCounts ranking = getRanking(rankingId);
             long startMs = ranking.getDefinition().window().getPaneStartMs(Math.max(0, windowStartMs));
             if (startMs > ranking.getWindowStartMs()) {
@@ -192,6 +215,9 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public Cut sealCut(int rankingId, long windowStartMs) {
+        if (retained.isQuery(rankingId)) {
+            return sealQueryCut(rankingId);
+        }
         advanceWindows(Map.of(rankingId, windowStartMs));
         return getRanking(rankingId).sealCut(getWatermark());
     }
@@ -297,17 +323,32 @@ final class DurableSiteStore implements SiteStore {
                 maintenance.getSpillCount(),
                 counts.getLookupCount(),
                 counts.getScanCount(),
-                futureEventCount);
+                futureEventCount,
+                retained.getStatistics());
     }
 
     @Override
     public void close() throws IOException {
+        retained.close();
         logged.close();
     }
 
     private void saveRegistration(Registration registration, long toleranceMs) {
         checkNoUnwrittenBatch();
         registrations.saveRegistration(registration, toleranceMs);
+        retained.applyCatalog(registrations.getCatalog());
+    }
+
+    private Cut sealQueryCut(int rankingId) {
+        try {
+            return retained.sealCut(rankingId);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot scan the retained records for ranking id=" + rankingId, e);
+        }
+    }
+
+    private RetainedRecords.LogEnd getLogEnd() {
+        return new RetainedRecords.LogEnd(getWatermark(), state.getBatchTimes().boundAllTimesMs(Long.MAX_VALUE));
     }
 
     private RankingCounts getRanking(int rankingId) {

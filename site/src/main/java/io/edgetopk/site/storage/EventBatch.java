@@ -6,6 +6,7 @@ import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.dedup.StreamRange;
+import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.site.storage.table.KeyColumn;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -66,6 +67,7 @@ public final class EventBatch {
     private long fingerprint;
     private @Nullable StreamRange streamRange;
     private @Nullable PositionQuery positionQuery;
+    private @Nullable FieldBuffer retainedFields;
     private boolean isDryRun;
     private Map<String, RankingOutcome> outcomes = Map.of();
 
@@ -80,6 +82,7 @@ public final class EventBatch {
         producerId = null;
         streamRange = null;
         positionQuery = null;
+        retainedFields = null;
         isDryRun = false;
         if (hasSourceRanges()) {
             sourceRanges = new SourceRange[0];
@@ -135,6 +138,16 @@ public final class EventBatch {
     /** Sets the site's time, which records with no time or a later one get. */
     public void setTimeMs(long siteTimeMs) {
         timeMs = Math.max(0, siteTimeMs);
+    }
+
+    /** {@code fields} has one entry for each record. The store takes it over if it saves the batch. */
+    public void setRetainedFields(@Nullable FieldBuffer fields) {
+        retainedFields = fields;
+    }
+
+    @Nullable
+    FieldBuffer getRetainedFields() {
+        return retainedFields;
     }
 
     public void setClosingDelay(ClosingDelay delay) {

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
@@ -30,12 +31,20 @@ final class RegistrationWriter {
         this.frames = frames;
         this.maintenance = maintenance;
         counts = state.getCounts();
-        projections = ActiveProjections.collectFrom(counts.getRankings());
+        projections = collectProjections();
         recoveredTimes = state.getBatchTimes();
     }
 
     ActiveProjections getProjections() {
         return projections;
+    }
+
+    /** Returns the rankings and queries that the site reports, and the settings of its retained records. */
+    RankingCatalog getCatalog() {
+        return state.getHistory()
+                .getRegistration()
+                .map(Registration::getReportedRankings)
+                .orElse(RankingCatalog.INITIAL);
     }
 
     /** One frame has the registration and its gaps, so that no crash leaves an incomplete ranking unmarked. */
@@ -50,7 +59,7 @@ final class RegistrationWriter {
         if (!isSaved) {
             return;
         }
-        projections = ActiveProjections.collectFrom(counts.getRankings());
+        projections = collectProjections();
         if (!counts.getRankings().containsAll(previous)) {
             maintenance.handleRankingDeleted();
         }
@@ -70,9 +79,13 @@ final class RegistrationWriter {
                 }
             });
         }
-        var judged = new BatchTimes(state.getBatchTimes().checkedMs(), 0, 0);
+        BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
         if (!judged.equals(state.getBatchTimes())) {
             frames.trySaveRecord(output -> LogRecords.writeBatchTimes(output, judged));
         }
+    }
+
+    private ActiveProjections collectProjections() {
+        return ActiveProjections.collectFrom(counts.getRankings()).withRetention(getCatalog());
     }
 }

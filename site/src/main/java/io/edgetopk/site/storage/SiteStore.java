@@ -108,6 +108,9 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      */
     void maintain();
 
+    /** Writes the retained records that wait, and deletes those that have expired or do not fit. Call it about once a second. */
+    void maintainRetainedRecords(long eventTimeMs);
+
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);
 

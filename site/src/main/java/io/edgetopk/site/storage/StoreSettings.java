@@ -62,6 +62,16 @@ public record StoreSettings(
         return (int) Math.min(1 << 20, minSnapshotLogBytes / 16);
     }
 
+    /** Returns the heap for the exact counts of one query. In production, 16 MiB hold 300,000 client addresses or 150,000 paths. */
+    public long getQueryTableBytes() {
+        return Math.min(16 << 20, 64 * Math.min(1 << 20, minSnapshotLogBytes));
+    }
+
+    /** Returns the free space that retained records leave for the log: 256 MiB in production. */
+    long getLogHeadroomBytes() {
+        return 256L * getReserveBytes();
+    }
+
     private static void checkRange(String name, long value, long min, long max) {
         if (value < min || value > max) {
             throw new IllegalArgumentException(name + "=" + value + " must be in " + min + ".." + max);

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.retained.RetentionStatistics;
+
 /**
  * An immutable view of a store's gauges and counters. Counters start at 0 in each process.
  *
@@ -25,4 +27,5 @@ public record StoreStatistics(
         long spillCount,
         long coldLookupCount,
         long coldScanCount,
-        long futureEventCount) {}
+        long futureEventCount,
+        RetentionStatistics retained) {}

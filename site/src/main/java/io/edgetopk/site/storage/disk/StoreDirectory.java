@@ -30,6 +30,10 @@ public final class StoreDirectory implements Closeable {
         return disk;
     }
 
+    public Executor getExecutor() {
+        return executor;
+    }
+
     /** Returns the complete files whose name starts with {@code prefix}, in ascending order. */
     public List<String> listFiles(String prefix) throws IOException {
         return disk.listFiles().stream()
