@@ -674,9 +674,9 @@ paths:
     put:
       operationId: putRanking
       tags: [coordinator]
-      summary: Create a ranking, or change its k, exact_counts or grace
+      summary: Create a ranking, or change its k, exact_counts, grace or ttl
       description: >-
-        200 means that every reachable site counts it. Repeating the request is safe. Those three keep their values if
+        200 means that every reachable site counts it. Repeating the request is safe. Those four keep their values if
         they are omitted. A longer grace is 409 while a period has passed its grace and is not final. Any other difference from an existing
         ranking is 409. 504 with `not_adopted` means that it is defined, and a site has not adopted it within 15 s.
       security: [{adminToken: []}]
@@ -709,6 +709,110 @@ paths:
         "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Refused"}
         "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/records:
+    get:
+      operationId: getRecordRetention
+      tags: [coordinator]
+      summary: Read what the sites retain of their records
+      description: 404 with `not_retained` means that they retain nothing.
+      security: [{queryToken: []}]
+      responses:
+        "200":
+          description: The settings.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RecordRetention"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+    put:
+      operationId: retainRecords
+      tags: [coordinator]
+      summary: Make every site retain fields of its records
+      description: 200 means that every reachable site does, and its message names the others. An omitted setting keeps its value.
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RecordRetention"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+    delete:
+      operationId: purgeRecords
+      tags: [coordinator]
+      summary: Stop retaining, and erase the retained records and all queries
+      description: 200 means that every reachable site has deleted its records, and its message names the others.
+      security: [{adminToken: []}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/queries:
+    post:
+      operationId: startQuery
+      tags: [coordinator]
+      summary: Rank a past interval from the retained records
+      description: >-
+        The code `not_retained` names a field or a time that the sites do not retain (400), or means that they retain nothing (409).
+        429 means that 10 queries are running.
+      security: [{queryToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/QuerySpec"}
+            example: {key: [client], match: [{key: [key], value: /login}], from: 10m, k: 20}
+      responses:
+        "200":
+          description: The query has started.
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/queries/{id}:
+    get:
+      operationId: getQueryAnswer
+      tags: [coordinator]
+      summary: Read the progress or the answer of a query
+      description: An answer is kept for 10 minutes, or less once later ones take 16 MiB.
+      security: [{queryToken: []}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Its present state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueryAnswer"}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+    delete:
+      operationId: cancelQuery
+      tags: [coordinator]
+      summary: End a query and delete its answer, if it exists
+      security: [{queryToken: []}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/RetryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
@@ -832,6 +936,7 @@ components:
   securitySchemes:
     ingestToken: {type: http, scheme: bearer}
     readToken: {type: http, scheme: bearer}
+    queryToken: {type: http, scheme: bearer, description: It also has the read scope.}
     adminToken: {type: http, scheme: bearer}
 
   parameters:
@@ -871,7 +976,7 @@ components:
       description: A parameter, a header or the body is invalid. Nothing changed.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     NotFound:
-      description: There is no such ranking or site, or no answer was stored by that time.
+      description: There is no such ranking, site or query, or no answer was stored by that time.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
     Unauthorized:
       description: The token is missing or unknown.
@@ -1064,6 +1169,80 @@ components:
         k: {type: integer, minimum: 1, maximum: 10000, default: 100}
         exact_counts: {type: boolean, default: false}
         sites: {type: object, additionalProperties: {type: string}, description: Only sites with all of these labels are ranked.}
+        ttl: {type: string, default: none, description: "A duration such as 1h. The ranking is deleted this long after its creation."}
+
+    RecordRetention:
+      type: object
+      properties:
+        fields: {type: array, items: {type: string}, minItems: 1, maxItems: 16, description: Required while nothing is retained.}
+        retention: {type: string, default: 30m, description: From 1m to 7d.}
+        max_size: {type: string, default: 20GiB, description: On each site's disk. At least 1MiB.}
+        since: {type: string, format: date-time, readOnly: true, description: When the retention was turned on.}
+
+    QuerySpec:
+      type: object
+      properties:
+        key: {$ref: "#/components/schemas/RankingSpec/properties/key"}
+        separator: {$ref: "#/components/schemas/RankingSpec/properties/separator"}
+        where: {$ref: "#/components/schemas/RankingSpec/properties/where"}
+        weight: {$ref: "#/components/schemas/RankingSpec/properties/weight"}
+        sites: {$ref: "#/components/schemas/RankingSpec/properties/sites"}
+        match:
+          type: array
+          maxItems: 8
+          description: A record counts only if its fields `key`, joined by `separator`, are exactly `value`.
+          items:
+            type: object
+            required: [value]
+            properties:
+              key: {$ref: "#/components/schemas/RankingSpec/properties/key"}
+              separator: {$ref: "#/components/schemas/RankingSpec/properties/separator"}
+              value: {type: string, minLength: 1}
+        from: {type: string, description: "An RFC 3339 time, or a duration before now such as 10m. By default 5 minutes before `to`."}
+        to: {type: string, description: "Exclusive, in the same forms. The default, and the limit, is now."}
+        k: {type: integer, minimum: 1, maximum: 1000, default: 100}
+
+    QueryAnswer:
+      type: object
+      description: The exact, ordered top k of the interval's records at the sites' positions up to `watermark`, without `gaps`.
+      required: [id, complete, progress, query, k, ranking, sites, excluded_sites]
+      properties:
+        id: {type: string}
+        complete: {type: boolean, description: "The query has ended, and the answer no longer changes. Until then the lists are empty."}
+        progress: {type: number, minimum: 0, maximum: 1, description: The mean share of their records that the reachable sites have scanned.}
+        query: {$ref: "#/components/schemas/QuerySpec"}
+        k: {type: integer, minimum: 1}
+        status:
+          enum: [live, degraded, blocked]
+          description: "`degraded`: records are missing. `blocked`: `ranking` has only the leading ranks that could be proved."
+        blocked_reason: {$ref: "#/components/schemas/TopK/properties/blocked_reason"}
+        as_of: {type: string, format: date-time}
+        ranking: {$ref: "#/components/schemas/TopK/properties/ranking"}
+        total: {$ref: "#/components/schemas/Total"}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [id, generation, watermark, gaps, lagging_senders]
+            properties:
+              id: {type: string}
+              generation: {type: integer, minimum: 1}
+              watermark: {$ref: "#/components/schemas/Count"}
+              gaps:
+                type: array
+                description: Positions that are not counted, and may have records of the interval.
+                items:
+                  type: object
+                  required: [first, last]
+                  properties:
+                    first: {$ref: "#/components/schemas/Count"}
+                    last: {$ref: "#/components/schemas/Count"}
+                    until: {type: string, format: date-time, description: None of their records is later.}
+              forked: {type: boolean, description: "As in TopK, like the next three."}
+              lost_before: {type: string, format: date-time}
+              clock_offset_ms: {type: integer, format: int64}
+              lagging_senders: {type: integer, minimum: 0}
+        excluded_sites: {type: array, items: {type: string}, description: "The sites that may have records of the interval, and are not counted."}
 
     RankingList:
       type: object

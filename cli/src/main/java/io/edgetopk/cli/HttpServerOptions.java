@@ -36,6 +36,12 @@ final class HttpServerOptions {
     private @Nullable Path ingestTokenFile;
 
     @Option(
+            names = "--query-token-file",
+            paramLabel = "FILE",
+            description = "Tokens that may query the retained records, and read. Or set EDGETOPK_QUERY_TOKEN.")
+    private @Nullable Path queryTokenFile;
+
+    @Option(
             names = "--admin-token-file",
             paramLabel = "FILE",
             description = "Tokens that may do everything. Or set EDGETOPK_ADMIN_TOKEN.")
@@ -56,6 +62,7 @@ final class HttpServerOptions {
                 tlsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE), tlsDirectory.resolve(NodeCredentials.KEY_FILE));
         Map<AccessScope, List<String>> tokens = Map.of(
                 AccessScope.INGEST, HttpAccessOptions.readTokens(AccessScope.INGEST, ingestTokenFile),
+                AccessScope.QUERY, HttpAccessOptions.readTokens(AccessScope.QUERY, queryTokenFile),
                 AccessScope.ADMIN, HttpAccessOptions.readTokens(AccessScope.ADMIN, adminTokenFile));
         return access.createSettings(listenAddress, usesHttps ? Optional.of(nodeFiles) : Optional.empty(), tokens)
                 .withLimits(HttpLimits.DEFAULT.withMaxConnections(maxConnections))

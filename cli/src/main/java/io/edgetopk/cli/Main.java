@@ -48,6 +48,7 @@ public final class Main {
             MirrorCommand.class,
             InitCommand.class,
             RankingsCommand.class,
+            RecordsCommand.class,
             SitesCommand.class,
             ReplicasCommand.class,
             MirrorsCommand.class,
@@ -56,6 +57,8 @@ public final class Main {
             ShipCommand.class,
             TopCommand.class,
             CountCommand.class,
+            QueryRunCommand.class,
+            ExplainCommand.class,
             LoadCommand.class,
             CdsCommand.class,
             CompletionCommand.class);

@@ -8,8 +8,6 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,28 +16,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "rankings", description = "Create, delete or list rankings.")
 final class RankingsCommand {
-    /** The fields of a definition. The coordinator validates them, and fills in the defaults. */
+    /** The other fields of a definition. The coordinator validates them, and fills in the defaults. */
     static final class DefinitionOptions {
-        @Option(
-                names = "--key",
-                split = ",",
-                paramLabel = "FIELD",
-                description = "The fields that form the key, such as host,path or client. Default: key.")
-        private List<String> key;
-
-        @Option(names = "--separator", paramLabel = "TEXT", description = "Joins the fields of --key. Default: none.")
-        private String separator;
-
-        @Option(
-                names = "--where",
-                paramLabel = "CONDITION",
-                description =
-                        "Count only records that meet it, such as 'status>=500', 'path^=/video/' or 'host in a,b'. Repeatable.")
-        private List<String> where;
-
-        @Option(names = "--weight", paramLabel = "FIELD", description = "Sum this field, such as bytes, in place of 1.")
-        private String weight;
-
         @Option(
                 names = "--window",
                 paramLabel = "WINDOW",
@@ -59,13 +37,6 @@ final class RankingsCommand {
         private String timeZone;
 
         @Option(
-                names = "--sites",
-                split = ",",
-                paramLabel = "LABEL=VALUE",
-                description = "Rank only the sites with all of these labels, such as region=asia. Default: all sites.")
-        private List<String> siteLabels;
-
-        @Option(
                 names = "--grace",
                 paramLabel = "DURATION",
                 description =
@@ -80,30 +51,38 @@ final class RankingsCommand {
                 description = "Publish exact counts in place of bounds, at more WAN traffic."
                         + " --exact-counts=false ends that.")
         private Boolean exactCounts;
+
+        @Option(
+                names = "--ttl",
+                paramLabel = "DURATION",
+                description = "Delete the ranking this long after its creation, such as 1h. Default: none.")
+        private String ttl;
     }
 
     @Command(
             name = "create",
             description =
-                    "Create a ranking, which counts events from now on, or change its --k, --exact-counts or --grace."
+                    "Create a ranking, which counts events from now on, or change its --k, --exact-counts, --grace or --ttl."
                             + " Those that a change omits keep their values.")
     void createRanking(
             @Mixin CoordinatorOptions coordinators,
+            @Mixin ProjectionOptions projection,
             @Mixin DefinitionOptions options,
             @Parameters(paramLabel = "NAME", description = "The ranking's name.") String name)
             throws IOException {
         var definition = new RankingSpec(
-                options.key,
-                options.separator,
-                options.where,
-                options.weight,
+                projection.key,
+                projection.separator,
+                projection.where,
+                projection.weight,
                 options.window,
                 options.step,
                 options.timeZone,
                 options.k,
                 options.exactCounts,
-                options.siteLabels == null ? null : parseLabels(options.siteLabels),
-                options.grace);
+                projection.getSites(),
+                options.grace,
+                options.ttl);
         coordinators
                 .getOutput()
                 .println(coordinators
@@ -166,19 +145,6 @@ final class RankingsCommand {
                     definition.sites() == null ? null : TerminalText.formatLabels(definition.sites()));
         }
         listing.printListing(list, table::printTo);
-    }
-
-    /** A repeated name is an error: keeping its last value would silently rank one region in place of two. */
-    private static Map<String, String> parseLabels(List<String> texts) {
-        var labels = new TreeMap<String, String>();
-        for (String text : texts) {
-            String[] parts = text.split("=", 2);
-            if (parts.length < 2 || labels.put(parts[0], parts[1]) != null) {
-                throw new IllegalArgumentException(
-                        "--sites has '" + text + "'; expected LABEL=VALUE, with each label once");
-            }
-        }
-        return labels;
     }
 
     private static @Nullable String joinTexts(String separator, @Nullable List<String> texts) {

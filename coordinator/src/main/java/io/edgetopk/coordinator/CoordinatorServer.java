@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.admin.AdminApi;
+import io.edgetopk.coordinator.admin.QueryApi;
 import io.edgetopk.coordinator.admin.RevisionApi;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodDriver;
@@ -28,6 +29,7 @@ import io.edgetopk.coordinator.state.AppliedState;
 import io.edgetopk.coordinator.state.ConsistentReader;
 import io.edgetopk.coordinator.state.CoordinatorProtocolDriver;
 import io.edgetopk.coordinator.state.HistorySampler;
+import io.edgetopk.coordinator.state.QueryMaintenance;
 import io.edgetopk.coordinator.state.RecentStates;
 import io.edgetopk.coordinator.upgrade.ImportingStateMachine;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -82,6 +84,7 @@ public final class CoordinatorServer implements Closeable {
     final AnswerHistory answerHistory;
     private final PeriodHistory periodHistory;
     private final PeriodDriver periodDriver;
+    private final QueryMaintenance queryMaintenance;
     private final SitePortMonitor sitePortMonitor;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
@@ -114,6 +117,7 @@ public final class CoordinatorServer implements Closeable {
                 settings.historyRetention(),
                 () -> recentStates.getLatest().periods(),
                 this::collectPeriodReports);
+        queryMaintenance = new QueryMaintenance(replica, driver);
         sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
@@ -148,6 +152,7 @@ public final class CoordinatorServer implements Closeable {
         linkLoops.close();
         streams.close();
         periodDriver.close();
+        queryMaintenance.close();
         answerHistory.close();
         try (driver) {
             replica.close();
@@ -162,6 +167,7 @@ public final class CoordinatorServer implements Closeable {
         Listener links = linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
         periodDriver.start();
+        queryMaintenance.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
         var router = new Router();
@@ -176,6 +182,7 @@ public final class CoordinatorServer implements Closeable {
                         request -> Response.ofJson(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
         new AdminApi(replica, recentStates::getLatest, driver::awaitAdoption).addRoutes(router);
+        new QueryApi(replica, driver, rankingRouter, recentStates::getLatest).addRoutes(router);
         new RevisionApi(replica, driver).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);

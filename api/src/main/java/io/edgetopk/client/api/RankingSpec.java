@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone of a calendar period
  * @param sites the labels that a site must all have to be ranked
  * @param grace how long after the end of a calendar period its events still count in its final answer
+ * @param ttl how long after its creation the ranking is deleted, or {@code none}
  */
 public record RankingSpec(
         @Nullable List<String> key,
@@ -27,7 +28,24 @@ public record RankingSpec(
         @Nullable Integer k,
         @Nullable Boolean exactCounts,
         @Nullable Map<String, String> sites,
-        @Nullable String grace) {
+        @Nullable String grace,
+        @Nullable String ttl) {
+    /** Creates a definition with only the fields of release 0.4. */
+    public RankingSpec(
+            @Nullable List<String> key,
+            @Nullable String separator,
+            @Nullable List<String> where,
+            @Nullable String weight,
+            @Nullable String window,
+            @Nullable String step,
+            @Nullable String timeZone,
+            @Nullable Integer k,
+            @Nullable Boolean exactCounts,
+            @Nullable Map<String, String> sites,
+            @Nullable String grace) {
+        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, sites, grace, null);
+    }
+
     /** Creates a definition with only the fields of release 0.2. */
     public RankingSpec(
             @Nullable List<String> key,

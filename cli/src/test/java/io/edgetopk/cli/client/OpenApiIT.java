@@ -8,7 +8,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.QueryClient;
+import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.QuerySpec;
 import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -32,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OpenApiIT {
     private static final Map<String, String> NODE_IDS_BY_TAG =
             Map.of("coordinator", "c1", "site", "s1", "mirror", "s1.m1");
-    private static final List<String> SCOPES = List.of("ingest", "read", "admin");
+    private static final List<String> SCOPES = List.of("ingest", "read", "query", "admin");
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -41,6 +46,7 @@ class OpenApiIT {
 
     private static JsonNode document;
     private static TestCluster cluster;
+    private static String queryId;
 
     private record Operation(String path, String method, JsonNode definition) {}
 
@@ -50,6 +56,13 @@ class OpenApiIT {
         forbidUnknownFields(document);
         cluster = new TestCluster(directory, 1, 1, 1);
         cluster.addEvents("s1", Map.of("/a", 1));
+        List<URI> urls = List.of(cluster.getUrl("c1"));
+        new AdminClient(urls, ClientOptions.createDefault())
+                .put("/v1/admin/records", Map.of("fields", List.of("key", "client")), Admin.Result.class);
+        cluster.addEvents("s1", Map.of("/a", 1));
+        queryId = new QueryClient(urls, ClientOptions.createDefault())
+                .runQuery(new QuerySpec(null, null, null, null, null, null, null, null, null))
+                .id();
         var arguments = new ArrayList<String>();
         for (String scope : SCOPES) {
             arguments.add("--" + scope + "-token-file=" + Files.writeString(directory.resolve(scope), getToken(scope)));
@@ -132,7 +145,7 @@ class OpenApiIT {
         boolean isCommand = scope.equals("admin") && !operation.method().equalsIgnoreCase("get");
         List<Integer> expected = isCommand ? List.of(400, 409) : List.of(200);
         String query = operation.path().matches(".*/(history|count)") ? "?key=/a" : "";
-        String body = scope.equals("ingest")
+        String body = scope.equals("ingest") || scope.equals("query")
                 ? operation
                         .definition()
                         .at("/requestBody/content/application~1json/example")
@@ -157,6 +170,7 @@ class OpenApiIT {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(cluster.getUrl(nodeId)
                         + operation
                                 .path()
+                                .replace("queries/{id}", "queries/" + queryId)
                                 .replace("{id}", operation.method().equals("get") ? "s1" : "unknown")
                                 .replace("{name}", operation.method().equals("get") ? "default" : "INVALID")
                                 .replace("{time}", "2027-01-08T18:00:00Z")

@@ -1,7 +1,9 @@
 package io.edgetopk.coordinator.admin;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import static io.edgetopk.coordinator.http.RequestBodies.createBadRequest;
+import static io.edgetopk.coordinator.http.RequestBodies.parseBody;
+import static io.edgetopk.coordinator.http.RequestBodies.parseFields;
+
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.coordinator.http.HttpFailures;
@@ -25,11 +27,9 @@ import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
-import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -229,14 +229,7 @@ public final class AdminApi {
         }
     }
 
-    private static Map<String, Object> parseFields(Request request) {
-        Map<String, Object> fields = new LinkedHashMap<>();
-        Map<?, ?> body = parseBody(request, Map.class);
-        body.forEach((field, value) -> fields.put(field.toString(), value));
-        return fields;
-    }
-
-    private static RankingDefinition parseDefinition(Map<String, Object> fields) {
+    static RankingDefinition parseDefinition(Map<String, Object> fields) {
         try {
             RankingDefinition definition = RankingDefinition.fromFields(fields);
             ConditionChecks.checkCanHold(definition.projection().conditions());
@@ -306,7 +299,7 @@ public final class AdminApi {
     }
 
     /** A request can wait in the socket of a paused replica until its client has timed out and run other commands. */
-    private static CompletableFuture<Void> checkClientIsWaiting(Request request) {
+    static CompletableFuture<Void> checkClientIsWaiting(Request request) {
         return request.checkClientClosed().thenAccept(isClosed -> {
             if (isClosed) {
                 LOG.warn("Dropping an operator's command, because its client has closed the connection");
@@ -316,28 +309,8 @@ public final class AdminApi {
         });
     }
 
-    private static Response createResponse(String message) {
+    static Response createResponse(String message) {
         return Response.ofJson(200, Json.toBytes(new Admin.Result(message)));
-    }
-
-    /** A misspelled field is an error here: ignoring it could turn a rebuild into a new cluster. */
-    private static <T> T parseBody(Request request, Class<T> type) {
-        try {
-            T body = Json.MAPPER
-                    .readerFor(type)
-                    .with(
-                            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                            DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                    .readValue(request.copyBody());
-            if (body == null) {
-                throw createBadRequest("the body must be a JSON object");
-            }
-            return body;
-        } catch (JacksonException e) {
-            throw createBadRequest("invalid JSON body: " + e.getOriginalMessage());
-        } catch (IOException e) {
-            throw createBadRequest("invalid JSON body: " + e.getMessage());
-        }
     }
 
     private static long parseClusterId(String text) {
@@ -362,9 +335,5 @@ public final class AdminApi {
         } catch (IllegalArgumentException e) {
             throw createBadRequest(String.valueOf(e.getMessage()));
         }
-    }
-
-    private static HttpException createBadRequest(String message) {
-        return new HttpException(400, "bad_request", message);
     }
 }

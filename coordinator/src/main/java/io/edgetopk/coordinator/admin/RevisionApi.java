@@ -39,7 +39,7 @@ public record RevisionApi(RaftReplica replica, CoordinatorProtocolDriver driver)
     private CompletableFuture<Response> readRevision(
             Function<CoordinatorProtocol, Optional<String>> query, String errorCode, String errorMessage) {
         return HttpFailures.mapNotCurrent(replica.awaitBarrier())
-                .thenCompose(ignored -> driver.findRevision(query))
+                .thenCompose(ignored -> driver.readProtocol(query))
                 .thenApply(revision -> revision.orElseThrow(() -> new HttpException(404, errorCode, errorMessage)))
                 .thenApply(revision -> Response.ofJson(200, Json.toBytes(new Admin.Revision(revision)))
                         .withHeader("ETag", '"' + revision + '"'));

@@ -110,7 +110,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     /** Runs {@code query}, which must change nothing, on the protocol's thread. */
-    public CompletableFuture<Optional<String>> findRevision(Function<CoordinatorProtocol, Optional<String>> query) {
+    public <T> CompletableFuture<T> readProtocol(Function<CoordinatorProtocol, T> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(protocol), thread);
     }
 

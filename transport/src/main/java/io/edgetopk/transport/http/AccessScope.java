@@ -9,7 +9,14 @@ public enum AccessScope {
     ANY,
     INGEST,
     READ,
+    /** Queries show every retained field. A token with this scope also has {@link #READ}. */
+    QUERY,
     ADMIN;
+
+    /** Returns true if a token with this scope may use a route that requires {@code required}. */
+    boolean grantsScope(AccessScope required) {
+        return required == ANY || this == required || this == ADMIN || (this == QUERY && required == READ);
+    }
 
     @Override
     public String toString() {

@@ -47,9 +47,7 @@ public final class AccessTokens {
             byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
             for (Token token : tokens) {
                 if (MessageDigest.isEqual(presented, token.secret())) {
-                    if (required == AccessScope.ANY
-                            || token.scope() == required
-                            || token.scope() == AccessScope.ADMIN) {
+                    if (token.scope().grantsScope(required)) {
                         return;
                     }
                     isKnown = true;
