@@ -309,6 +309,11 @@ public final class ExpectedLog {
         Arrays.setAll(counts, keyId -> counts[keyId] + added[keyId]);
     }
 
+    /** Returns the events at the positions up to {@code watermark}, on the branch that has that watermark. */
+    List<Event> listEvents(long watermark) {
+        return branches.get(findBatch(watermark).branchId).events().subList(0, Math.toIntExact(watermark));
+    }
+
     private long[] countEvents(Range range, int keyCount) {
         var counts = new long[keyCount];
         boolean isWeighted = range.definition().projection().equals(Event.WEIGHTED);

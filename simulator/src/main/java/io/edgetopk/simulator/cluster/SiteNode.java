@@ -106,6 +106,13 @@ public final class SiteNode extends Node {
         return Objects.requireNonNull(driver).protocol.getEventTimeMs(getClock().getMonotonicMs());
     }
 
+    /** Returns the same time without giving it to a batch. */
+    public long peekBatchTimeMs() {
+        return Objects.requireNonNull(driver)
+                .protocol
+                .peekEventTimeMs(getClock().getMonotonicMs());
+    }
+
     /** Runs {@code listener} once a leader has confirmed the latest process after this call. */
     public void requestConfirmation(Runnable listener) {
         Objects.requireNonNull(driver).requestConfirmation(listener);

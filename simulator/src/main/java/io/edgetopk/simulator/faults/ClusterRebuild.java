@@ -41,6 +41,7 @@ final class ClusterRebuild {
         context.sites.forEach(site -> context.removals.findMerge(site).ifPresent(SiteMerge::recordWindowsAhead));
         context.cluster.eraseCoordinators();
         context.checker.handleLogErased();
+        context.queries.handleLogReplaced();
         SimulatedSite faulty = drawElement(context.random, context.getRunningSites());
         boolean losesDisk = false;
         // One site must keep the catalog and the era.

@@ -31,6 +31,7 @@ record ClusterRestore(SimulationContext context, Liveness liveness) {
             return;
         }
         context.checker.handleLogRestored(restore.getAsLong());
+        context.queries.handleLogReplaced();
         List<SimulatedSite> sites = context.getRunningSites();
         SimulatedSite absent = drawElement(context.random, sites);
         boolean hasAbsentSite = sites.size() > 2;

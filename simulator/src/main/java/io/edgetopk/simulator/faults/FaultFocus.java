@@ -24,11 +24,16 @@ final class FaultFocus {
             description = "Skips the seeds that do not combine dormant keys, windows and removals.")
     private boolean requiresCombination;
 
+    @Option(names = "--queries", description = "Skips the seeds in which no records are retained and queried.")
+    private boolean requiresQueries;
+
     boolean acceptsRun(SimulationContext context) {
         long matchingSiteCount = context.sites.stream()
                 .filter(site -> mirrorCount < 0 || site.getServers().size() == mirrorCount + 1)
                 .count();
-        return 2 * matchingSiteCount >= context.sites.size() && (context.isCombined || !requiresCombination);
+        return 2 * matchingSiteCount >= context.sites.size()
+                && (context.isCombined || !requiresCombination)
+                && (context.queries.isEnabled() || !requiresQueries);
     }
 
     /** Returns the arguments that a replay needs, each after a space. */

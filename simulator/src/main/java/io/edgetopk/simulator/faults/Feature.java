@@ -35,6 +35,10 @@ public enum Feature {
     FINAL_ANSWER,
     /** Every coordinator disk was lost between a period's proof and the sites' learning that it is closed. */
     REBUILD_WHILE_CLOSING,
+    /** A query had a ranking over all its records, which was recounted. */
+    QUERY,
+    /** The same for a query that lacked a site, a range of positions, or the proof of its last ranks. */
+    INCOMPLETE_QUERY,
     /** A link to the leader lost a TCP keepalive. */
     LOST_KEEPALIVE
 }

@@ -1,12 +1,16 @@
 package io.edgetopk.simulator.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.edgetopk.protocol.Key;
+import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.retained.FieldBuffer;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,6 +101,24 @@ final class SimulatedProducer {
         events.setTimeMs(request.timeMs());
         events.setProducer(request.producerId(), request.sequence(), Arrays.hashCode(keyIds));
         return events;
+    }
+
+    /** Returns the fields from which {@link Event#WEIGHTED} takes each event's weight. */
+    FieldBuffer encodeFields(Request request) {
+        var record = new ParsedRecord(QueryPhases.FIELDS);
+        var fields = new FieldBuffer(QueryPhases.FIELDS, record, 0);
+        for (Event event : request.batch().getEvents()) {
+            List<byte[]> values = List.of(
+                    keys.get(event.keyId()).toByteArray(),
+                    (event.weight() == EventBatch.FILTERED ? "404" : "200").getBytes(UTF_8),
+                    Long.toString(Math.abs(event.weight())).getBytes(UTF_8));
+            record.clear(/* isAsciiLine= */ false);
+            for (int index = 0; index < values.size() - (event.weight() == EventBatch.SKIPPED ? 1 : 0); index++) {
+                record.setField(index, values.get(index), 0, values.get(index).length);
+            }
+            fields.addRecord();
+        }
+        return fields;
     }
 
     /**

@@ -15,6 +15,7 @@ import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Socket;
 import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.MergeStep;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.ArrayList;
@@ -142,7 +143,10 @@ abstract class SimulatedSite extends StorageServer {
                 correction -> context.clocks.recordAgreement(getId(), correction.latestTimeMs())));
         node.setSenders(this::getSenderProgress);
         scheduleCommit(process, store, committer);
-        process.repeat(SECOND_US, store::maintain);
+        process.repeat(SECOND_US, () -> {
+            store.maintain();
+            store.maintainRetainedRecords(node.peekBatchTimeMs());
+        });
     }
 
     private void scheduleCommit(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
@@ -225,7 +229,11 @@ abstract class SimulatedSite extends StorageServer {
                 .flatMap(registration -> registration.getCountedRankings().entries().stream())
                 .anyMatch(entry -> entry.definition().projection().equals(Event.WEIGHTED));
         for (SimulatedProducer.Request request : requests) {
-            store.append(producer.encode(request, hasWeightedRanking), result -> {
+            EventBatch batch = producer.encode(request, hasWeightedRanking);
+            if (!store.getProjections().retainedFields().isEmpty()) {
+                batch.setRetainedFields(producer.encodeFields(request));
+            }
+            store.append(batch, result -> {
                 results.add(result);
                 if (results.size() == requests.size()) {
                     boolean delivered = !drawChance(random, RESPONSE_LOSS_RATE);

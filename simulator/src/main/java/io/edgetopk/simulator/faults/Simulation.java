@@ -128,9 +128,11 @@ public final class Simulation {
             firstLeader.submit(RankingCommands.drawCalendarCreation(context.random), applied -> {}, () -> {});
         }
         new SimulatedReader(context).start();
+        context.queries.start();
         injector.start();
         context.scheduler.runFor(context.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
+        context.queries.handleFaultsEnded();
         recoverFromFaults();
         context.periods.waitUntilClosed(liveness);
         liveness.checkFreshness(context.getRunningSites());
@@ -160,6 +162,7 @@ public final class Simulation {
                 "correction of the clocks",
                 context.findWrongClocks().isEmpty() ? 0 : CLOCK_CORRECTION_PROBABILITY,
                 this::correctClocks);
+        context.queries.finish(liveness);
         context.trace(() -> "PHASE no more events");
         context.sites.forEach(site -> site.setProducing(false));
         liveness.waitUntilEverythingIsCounted();

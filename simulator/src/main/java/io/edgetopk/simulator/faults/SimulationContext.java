@@ -21,6 +21,7 @@ import io.edgetopk.simulator.check.ClockHistory;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.check.FinalAnswerChecker;
 import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.check.QueryChecker;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
@@ -81,6 +82,7 @@ final class SimulationContext implements ClusterObserver {
     final EventStreams streams;
     final AnswerChecker checker;
     final PeriodPhases periods;
+    final QueryPhases queries;
     final SiteRemovals removals = new SiteRemovals(this);
     final Set<Feature> features = EnumSet.noneOf(Feature.class);
 
@@ -128,6 +130,7 @@ final class SimulationContext implements ClusterObserver {
         }
         checker = new AnswerChecker(expectedLogs, streams.getKeys(), clocks);
         periods = new PeriodPhases(this, new FinalAnswerChecker(expectedLogs, streams.getKeys()));
+        queries = new QueryPhases(this, new QueryChecker(expectedLogs, streams.getKeys()), seed);
         maxEntryCount = sites.size()
                 * streams.getKeys().stream().mapToLong(Limits::getCapacityUnits).sum();
         settings = drawSettings();
@@ -254,6 +257,7 @@ final class SimulationContext implements ClusterObserver {
                     .forEach(verification -> checker.getDefault().checkOffsetSums(verification, maxOffsetCount));
         }
         periods.checkAnswers(replica, protocol);
+        queries.checkResults(protocol);
         protocol.getAnswer().ifPresent(answer -> answer.sites().forEach(this::recordFeatures));
         if (checker.getRankings().values().stream()
                 .anyMatch(ranking -> !ranking.definition().window().isAllTime())) {

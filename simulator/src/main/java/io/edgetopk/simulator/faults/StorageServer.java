@@ -2,6 +2,7 @@ package io.edgetopk.simulator.faults;
 
 import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
+import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.simulator.cluster.Node;
 import io.edgetopk.simulator.core.SimulatedProcess;
@@ -119,6 +120,10 @@ abstract class StorageServer {
                     new StoreSettings(TABLE_BYTES, maxKeysInMemory, drawLogUniform(random, 100, 1 << 20), SENDER_BYTES);
         }
         return settings;
+    }
+
+    final long getQueryTableBytes() {
+        return requireNonNull(settings).getQueryTableBytes();
     }
 
     final Executor createBackgroundExecutor(SimulatedProcess process) {

@@ -1,0 +1,233 @@
+package io.edgetopk.simulator.faults;
+
+import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
+import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
+import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
+import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
+
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
+import io.edgetopk.protocol.coordinator.query.QueryResult;
+import io.edgetopk.protocol.coordinator.query.QueryStatus;
+import io.edgetopk.protocol.ranking.KeyMatch;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.simulator.check.Event;
+import io.edgetopk.simulator.check.PromiseViolation;
+import io.edgetopk.simulator.check.QueryChecker;
+import io.edgetopk.simulator.cluster.CoordinatorNode;
+import io.edgetopk.simulator.core.Clock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** In some runs the sites retain their records, and an operator keeps starting queries, through all faults and phases. */
+final class QueryPhases {
+    static final List<String> FIELDS = List.of("key", "status", "bytes");
+
+    private static final double RUN_PROBABILITY = 0.25;
+    private static final double PURGE_PROBABILITY = 0.03;
+    private static final double CANCEL_PROBABILITY = 0.05;
+    private static final int MAX_INTERVAL_MS = 30_000;
+    private static final int MAX_RUNNING_COUNT = 3;
+    private static final Window.Retention RETENTION = new Window.Retention(60_000, 1 << 20);
+
+    /** The scan's background task, two ticks, and the rounds. */
+    private static final long QUERY_TIMEOUT_US = 12 * SECOND_US;
+
+    private final SimulationContext context;
+    private final QueryChecker checker;
+    /** Separate, so that the runs without queries do not depend on them. */
+    private final RandomGenerator random;
+
+    private final boolean isEnabled;
+    /** By id, when each query was submitted. */
+    private final Map<String, Long> startTimesUs = new LinkedHashMap<>();
+
+    private boolean startsQueries = true;
+
+    QueryPhases(SimulationContext context, QueryChecker checker, long seed) {
+        this.context = context;
+        this.checker = checker;
+        random = new SplittableRandom(~seed);
+        isEnabled = drawChance(random, RUN_PROBABILITY);
+    }
+
+    boolean isEnabled() {
+        return isEnabled;
+    }
+
+    void start() {
+        if (isEnabled) {
+            context.scheduler.schedule(SECOND_US, this::runOperatorStep);
+        }
+    }
+
+    /** Call when the deadlines begin. Under a low limit on entries they do not hold while queries keep changing the rankings' shares. */
+    void handleFaultsEnded() {
+        startsQueries = context.cluster.getCoordinators().stream()
+                .allMatch(node ->
+                        node.getSettings().maxTrackedEntries() == CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES);
+    }
+
+    /** Checks the results that a replica has after an entry. */
+    void checkResults(CoordinatorProtocol protocol) {
+        for (RankingCatalog.Entry entry : protocol.getCatalog().listQueries()) {
+            String queryId = entry.name().substring(RankingCatalog.QUERY_PREFIX.length());
+            QueryResult result =
+                    protocol.getQueries().findStatus(queryId).orElseThrow().result();
+            if (result != null
+                    && checker.checkResult(
+                            queryId,
+                            entry.definition(),
+                            result,
+                            protocol.getCatalog(),
+                            startTimesUs.getOrDefault(queryId, 0L))) {
+                context.trace(() -> "QUERY " + queryId + ": " + result);
+                if (!result.ranking().isEmpty()) {
+                    context.features.add(
+                            result.getStatus() == Answer.Status.LIVE ? Feature.QUERY : Feature.INCOMPLETE_QUERY);
+                }
+            }
+        }
+    }
+
+    void handleLogReplaced() {
+        checker.forgetResults();
+    }
+
+    /** Without faults, a query of a recent interval must be proved over all running sites, without a gap. It then leaves no query running. */
+    void finish(Liveness liveness) {
+        if (!isEnabled) {
+            return;
+        }
+        startsQueries = false;
+        context.trace(() -> "PHASE query without faults");
+        liveness.waitUntil("the retention of records", Liveness.RECOVERY_TIMEOUT_US, () -> {
+            RankingCatalog catalog = context.getLeader().getProtocol().getCatalog();
+            return catalog.findRetention().isPresent()
+                    && context.getRunningSites().stream()
+                            .allMatch(site -> site.isServing()
+                                    && site.getCatalog().findRetention().equals(catalog.findRetention()));
+        });
+        cancelQueries(liveness);
+        if (canProveQueries(liveness)) {
+            // A site knows the times of the records that it lacks to within 5 s.
+            long fromMs = getNowMs() + 6000;
+            context.scheduler.runFor(9 * SECOND_US);
+            checkLiveQuery(startQuery(fromMs, getNowMs()), liveness);
+        }
+        cancelQueries(liveness);
+    }
+
+    private boolean canProveQueries(Liveness liveness) {
+        long neededBytes = context.streams.getKeys().stream()
+                .mapToLong(key -> key.getLength() + 64L)
+                .sum();
+        return !liveness.hasLowLimit()
+                && !context.isCombined
+                && !context.features.contains(Feature.CLOCK_STEP)
+                && context.getRunningSites().stream().allMatch(site -> site.getQueryTableBytes() > neededBytes);
+    }
+
+    private void checkLiveQuery(String queryId, Liveness liveness) {
+        Supplier<Optional<QueryResult>> result = () -> context.getLeader()
+                .getProtocol()
+                .getQueries()
+                .findStatus(queryId)
+                .map(QueryStatus::result);
+        liveness.waitUntil(
+                "the result of a query",
+                QUERY_TIMEOUT_US + liveness.getProgressTimeoutUs(),
+                () -> result.get().isPresent());
+        QueryResult ended = result.get().orElseThrow();
+        boolean excludesRunningSite = context.getRunningSites().stream()
+                .anyMatch(site -> ended.excludedSites().contains(site.getId()));
+        if (excludesRunningSite
+                || (ended.blockedReason() != null && !ended.sites().isEmpty())
+                || ended.sites().stream().anyMatch(site -> !site.gaps().isEmpty())) {
+            throw new PromiseViolation("query: id=" + queryId + " is incomplete without a fault: " + ended);
+        }
+    }
+
+    private void cancelQueries(Liveness liveness) {
+        listRunningIds().forEach(queryId -> submitCommand(QueryCommand.ofCancel(queryId)));
+        liveness.waitUntil(
+                "the end of all queries",
+                Liveness.RECOVERY_TIMEOUT_US,
+                () -> listRunningIds().isEmpty());
+    }
+
+    /** It also does what the leader's {@code QueryMaintenance} does. */
+    private void runOperatorStep() {
+        context.scheduler.schedule(SECOND_US, this::runOperatorStep);
+        CoordinatorNode leader = context.cluster.getLog().getLeader();
+        if (leader == null) {
+            return;
+        }
+        CoordinatorProtocol protocol = leader.getProtocol();
+        List<String> runningIds = listRunningIds();
+        if (protocol.getQueries().isRemovalDue(leader.getClock().getMonotonicMs(), getNowMs())) {
+            submitCommand(QueryCommand.REMOVE_ENDED);
+        } else if (protocol.getCatalog().findRetention().isEmpty()) {
+            submitCommand(QueryCommand.ofRetain(createQueryId(), FIELDS, RETENTION));
+        } else if (!startsQueries) {
+            return;
+        } else if (drawChance(random, PURGE_PROBABILITY)) {
+            submitCommand(QueryCommand.ofPurge(createQueryId()));
+        } else if (!runningIds.isEmpty() && drawChance(random, CANCEL_PROBABILITY)) {
+            submitCommand(QueryCommand.ofCancel(drawElement(random, runningIds)));
+        } else if (runningIds.size() < MAX_RUNNING_COUNT && random.nextBoolean()) {
+            long toMs = getNowMs() - drawLogUniform(random, 1, MAX_INTERVAL_MS);
+            startQuery(toMs - random.nextInt(1, MAX_INTERVAL_MS), toMs);
+        }
+    }
+
+    private String startQuery(long fromMs, long toMs) {
+        List<Key> keys = context.streams.getKeys();
+        List<KeyMatch> matches = drawChance(random, 0.2)
+                ? List.of(new KeyMatch(List.of("key"), "", keys.get(drawLogUniform(random, 1, keys.size()) - 1)))
+                : List.of();
+        var query = new RankingDefinition(
+                random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED,
+                new Window.Past(fromMs, toMs, matches),
+                drawLogUniform(random, 1, 50),
+                true,
+                new TreeMap<>(drawChance(random, 0.2) ? RankingCommands.REGION : Map.of()));
+        String queryId = createQueryId();
+        submitCommand(QueryCommand.ofStart(queryId, query));
+        return queryId;
+    }
+
+    private List<String> listRunningIds() {
+        return context.getLeader().getProtocol().getCatalog().listQueries().stream()
+                .map(entry -> entry.name().substring(RankingCatalog.QUERY_PREFIX.length()))
+                .toList();
+    }
+
+    private String createQueryId() {
+        String queryId = "q" + startTimesUs.size();
+        startTimesUs.put(queryId, context.scheduler.getNowUs());
+        return queryId;
+    }
+
+    private void submitCommand(QueryCommand command) {
+        context.trace(() -> "the operator submits " + command);
+        context.submitToLeader(Commands.updateQueries(command));
+    }
+
+    private long getNowMs() {
+        return Clock.toTrueEpochMs(context.scheduler.getNowUs());
+    }
+}
