@@ -1,20 +1,40 @@
 package io.edgetopk.benchmarks.ingest;
 
 import io.edgetopk.benchmarks.ClusterOptions;
+import io.edgetopk.client.AdminClient;
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.RecordRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import picocli.CommandLine.Option;
 
 /** Starts the processes of an ingest benchmark. */
 final class LaunchOptions extends ClusterOptions {
+    @Option(
+            names = "--retain",
+            split = ",",
+            paramLabel = "FIELD",
+            description = "Make the site retain these fields of its records.")
+    private List<String> retainedFields = List.of();
+
     SiteProcess startSite(int k, int mirrorCount, String... clusterArguments) throws IOException, InterruptedException {
         var arguments = new ArrayList<>(List.of("--sites=1", "--coordinators=1", "--k=" + k));
         arguments.addAll(List.of(clusterArguments));
         if (mirrorCount > 0) { // The baseline version has no such option.
             arguments.add("--mirrors=" + mirrorCount);
         }
-        return new SiteProcess(startCluster(arguments));
+        var site = new SiteProcess(startCluster(arguments));
+        if (!retainedFields.isEmpty()) {
+            new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault())
+                    .put(
+                            "/v1/admin/records",
+                            new RecordRetention(null, retainedFields, "1GiB", null),
+                            Admin.Result.class);
+        }
+        return site;
     }
 
     /** The process is stopped when this JVM exits, at the latest. */
