@@ -87,6 +87,7 @@ public final class RecordsBenchmark implements Callable<Integer> {
         for (int second = 0; second < seconds; second++) {
             long timeMs = START_MS + 1000L * second;
             List<byte[]> bodies = log.createSecond(timeMs);
+            parseKeys(bodies); // A site has just received a body, so it is in the CPU's cache.
             retainSeconds += measureCpuSeconds(() -> layout.addSecond(bodies, timeMs));
             retainSeconds -= layout.parsesLines() ? measureCpuSeconds(() -> parseKeys(bodies)) : 0;
         }

@@ -82,7 +82,7 @@ final class RetainedRecordsTest {
     void columnsHoldAnyNumberOfValuesAcrossBlocks() {
         retainFields(FIELDS, RETENTION);
         Map<String, Integer> expected = new TreeMap<>();
-        for (int distinctCount : new int[] {253, 254, 255, 256, 64_999, 65_000, 140_000}) {
+        for (int distinctCount : new int[] {253, 254, 255, 256, 31_999, 32_000, 70_000}) {
             String[] rows = IntStream.range(0, distinctCount + 300)
                     .mapToObj(index -> "/a c" + index % distinctCount)
                     .toArray(String[]::new);
@@ -96,6 +96,10 @@ final class RetainedRecordsTest {
         assertThat(cut.getCounts(expected.keySet().stream().map(Key::of).toList()))
                 .isEqualTo(
                         expected.values().stream().mapToLong(Integer::longValue).toArray());
+        for (int index = 0; index < 70_000; index += 1999) {
+            var match = new KeyMatch(List.of("client"), "", Key.of("c" + index));
+            assertThat(rankClients(match)).containsExactly("c" + index + "=" + expected.get("c" + index));
+        }
     }
 
     @Test

@@ -78,6 +78,11 @@ public final class Sections {
         Codecs.IDLE.add(codec);
     }
 
+    public static void skipSection(ByteReader input) {
+        input.readVarint();
+        input.skip(input.readVarintAsInt());
+    }
+
     /** The result can share the array of {@code input}. */
     public static ByteReader readSection(ByteReader input) {
         return readSection(input, /* prefersNative= */ true);

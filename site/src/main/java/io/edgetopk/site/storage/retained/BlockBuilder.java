@@ -12,15 +12,15 @@ import java.util.stream.Stream;
  * field. Each of those has its own checksum, so a scan reads only what it needs. Not thread-safe.
  */
 final class BlockBuilder {
-    /** A stored code, which is at most this plus 1, must fit 16 bits. */
-    static final int MAX_ROWS = 65_000;
+    /** A stored code must fit 16 bits. Twice as many rows save a 20th of the bytes, and take twice the memory. */
+    static final int MAX_ROWS = 32_000;
 
     private static final int MAX_VALUE_BYTES = 4 << 20;
 
-    private final Column.Builder[] columns;
+    private final ColumnBuilder[] columns;
     private final ByteWriter timeDeltas = new ByteWriter();
     private final ByteWriter encodedColumns = new ByteWriter();
-    private final ByteWriter buffer = new ByteWriter();
+    private final ByteWriter[] buffers = Stream.generate(ByteWriter::new).limit(Column.PARTITION_COUNT).toArray(ByteWriter[]::new);
     private long first;
     private long priorTimeMs;
     private int rowCount;
@@ -29,9 +29,9 @@ final class BlockBuilder {
     private long maxTimeMs;
 
     BlockBuilder(int fieldCount, KeyHasher hasher) {
-        columns = Stream.generate(() -> new Column.Builder(hasher))
+        columns = Stream.generate(() -> new ColumnBuilder(hasher))
                 .limit(fieldCount)
-                .toArray(Column.Builder[]::new);
+                .toArray(ColumnBuilder[]::new);
     }
 
     boolean isEmpty() {
@@ -41,7 +41,7 @@ final class BlockBuilder {
     /** Returns true if the record at {@code position} can be the next row. */
     boolean canAdd(long position) {
         int valueBytes = 0;
-        for (Column.Builder column : columns) {
+        for (ColumnBuilder column : columns) {
             valueBytes += column.getValueBytes();
         }
         return isEmpty() || (position == first + rowCount && rowCount < MAX_ROWS && valueBytes < MAX_VALUE_BYTES);
@@ -61,7 +61,7 @@ final class BlockBuilder {
         lastTimeMs = timeMs;
         minTimeMs = Math.min(minTimeMs, timeMs);
         maxTimeMs = Math.max(maxTimeMs, timeMs);
-        for (Column.Builder column : columns) {
+        for (ColumnBuilder column : columns) {
             int length = (int) values.readVarint() - 1;
             column.setValue(rowCount, values.getBytes(), values.skip(Math.max(0, length)), length);
         }
@@ -84,7 +84,7 @@ final class BlockBuilder {
             if (index == 0) {
                 Sections.writeSection(encodedColumns, timeDeltas);
             } else {
-                columns[index - 1].writeTo(encodedColumns, rowCount, buffer);
+                columns[index - 1].writeTo(encodedColumns, rowCount, buffers);
             }
             Blocks.endBlock(encodedColumns, start, first);
             lengths[index] = (long) encodedColumns.getSize() - start;

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage.retained;
 
+import java.util.stream.IntStream;
+import io.edgetopk.site.storage.table.KeyHasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.Key;
@@ -24,15 +26,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCounter {
     private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final int[] ALL_ROWS = IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
 
     /** A function of some fields of {@link #record}: a record's weight, or a negative value if the query leaves it out. */
     private record Step(List<String> fieldNames, LongSupplier function) {}
+
+    /** A match of one field, which needs only the code of its value. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Lookup(String fieldName, byte[] value, int hash) {}
 
     private final Window.Past window;
     private final RecordProjection projection;
     private final List<String> fieldNames;
     private final ParsedRecord record;
     private final JoinedKey rankedKey;
+    private final List<Lookup> lookups = new ArrayList<>();
     /** The last one gives the weights. */
     private final List<Step> steps = new ArrayList<>();
 
@@ -42,7 +50,7 @@ final class BlockCounter {
     /** The rows that remain are the first of {@link #rows}. */
     private int rowCount;
 
-    BlockCounter(RankingDefinition query) {
+    BlockCounter(RankingDefinition query, KeyHasher hasher) {
         window = (Window.Past) query.window();
         projection = query.projection();
         fieldNames = query.listFieldNames();
@@ -50,9 +58,13 @@ final class BlockCounter {
         record.clear(/* isAsciiLine= */ false);
         rankedKey = new JoinedKey(projection.keyFields(), projection.separator());
         for (KeyMatch match : window.matches()) {
-            var key = new JoinedKey(match.keyFields(), match.separator());
             byte[] expected = match.key().toByteArray();
-            steps.add(new Step(match.keyFields(), () -> key.isEqualTo(expected) ? 1 : -1));
+            if (match.keyFields().size() == 1) {
+                lookups.add(new Lookup(match.keyFields().get(0), expected, hasher.computeHash(expected)));
+            } else {
+                var key = new JoinedKey(match.keyFields(), match.separator());
+                steps.add(new Step(match.keyFields(), () -> key.isEqualTo(expected) ? 1 : -1));
+            }
         }
         for (Condition condition : projection.conditions()) {
             addFilterStep(condition.field(), List.of(condition), null);
@@ -73,6 +85,11 @@ final class BlockCounter {
      */
     long countBlock(SegmentReader.Block block, int validRowCount, KeySink sink) throws IOException {
         selectTimes(block, validRowCount);
+        for (Lookup lookup : lookups) {
+            if (rowCount > 0) {
+                applyLookup(lookup, block.readColumn(lookup.fieldName()));
+            }
+        }
         if (steps.isEmpty()) {
             Arrays.fill(weights, 0, rowCount, 1);
         }
@@ -92,31 +109,50 @@ final class BlockCounter {
     private void selectTimes(SegmentReader.Block block, int validRowCount) throws IOException {
         BlockHeader header = block.getHeader();
         boolean isInside = header.minTimeMs() >= window.fromMs() && header.maxTimeMs() < window.toMs();
-        ByteReader deltas = isInside ? null : block.readTimeDeltas();
-        long timeMs = isInside ? header.minTimeMs() : 0;
+        if (isInside) {
+            System.arraycopy(ALL_ROWS, 0, rows, 0, validRowCount);
+            rowCount = validRowCount;
+            return;
+        }
+        ByteReader deltas = block.readTimeDeltas();
+        long timeMs = 0;
         int count = 0;
         for (int row = 0; row < validRowCount; row++) {
-            timeMs += deltas == null ? 0 : deltas.readSignedVarint();
+            timeMs += deltas.readSignedVarint();
             rows[count] = row;
             count += timeMs >= window.fromMs() && timeMs < window.toMs() ? 1 : 0;
         }
         rowCount = count;
     }
 
+    private void applyLookup(Lookup lookup, Column column) {
+        int code = column.findCode(lookup.value(), lookup.hash());
+        int count = 0;
+        if (code != Column.ABSENT) {
+            char[] codes = column.getCodes();
+            for (int index = 0; index < rowCount; index++) {
+                if (codes[rows[index]] == code) {
+                    rows[count++] = rows[index];
+                }
+            }
+        }
+        rowCount = count;
+    }
+
     private void applyStep(Step step, Fields fields) {
-        Column only = fields.columns.length == 1 ? fields.columns[0] : null;
-        if (only != null) {
-            Arrays.fill(valuesByCode, 0, only.getCodeCount(), UNKNOWN);
+        char[] codes = fields.columns.length == 1 ? fields.columns[0].getCodes() : null;
+        if (codes != null) {
+            Arrays.fill(valuesByCode, 0, fields.columns[0].getCodeCount(), UNKNOWN);
         }
         int count = 0;
         for (int index = 0; index < rowCount; index++) {
             int row = rows[index];
-            long weight = only == null ? UNKNOWN : valuesByCode[only.getCode(row)];
+            long weight = codes == null ? UNKNOWN : valuesByCode[codes[row]];
             if (weight == UNKNOWN) {
                 fields.loadRow(row);
                 weight = step.function().getAsLong();
-                if (only != null) {
-                    valuesByCode[only.getCode(row)] = weight;
+                if (codes != null) {
+                    valuesByCode[codes[row]] = weight;
                 }
             }
             rows[count] = row;
@@ -136,9 +172,10 @@ final class BlockCounter {
             return total;
         }
         Column column = fields.columns[0];
+        char[] codes = column.getCodes();
         Arrays.fill(valuesByCode, 0, column.getCodeCount(), 0);
         for (int index = 0; index < rowCount; index++) {
-            valuesByCode[column.getCode(rows[index])] += weights[index];
+            valuesByCode[codes[rows[index]]] += weights[index];
         }
         for (int code = 0; code < column.getCodeCount(); code++) {
             if (valuesByCode[code] > 0) {
@@ -168,7 +205,7 @@ final class BlockCounter {
 
         void loadRow(int row) {
             for (int index = 0; index < columns.length; index++) {
-                columns[index].copyValue(columns[index].getCode(row), record, indexes[index]);
+                columns[index].copyValue(columns[index].getCodes()[row], record, indexes[index]);
             }
         }
     }

@@ -72,6 +72,11 @@ final class BoundedCounts implements KeySink {
         return maxBucket == 0;
     }
 
+    /** Returns an upper bound on each key without an exact count. */
+    long getBound() {
+        return maxBucket;
+    }
+
     /** Returns the count of {@code key}, or {@link #UNKNOWN}. */
     long findCount(byte[] key) {
         int hash = keys.computeHash(key, 0, key.length);

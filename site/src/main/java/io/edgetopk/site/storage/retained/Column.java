@@ -1,95 +1,89 @@
 package io.edgetopk.site.storage.retained;
 
-import io.edgetopk.records.ParsedRecord;
+import java.util.Arrays;
 import io.edgetopk.site.storage.disk.ByteReader;
-import io.edgetopk.site.storage.disk.ByteWriter;
+import org.jspecify.annotations.Nullable;
+import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.storage.disk.Sections;
-import io.edgetopk.site.storage.table.KeyHasher;
 
 /**
- * One field of a block: a dictionary of its values, and a code for each row. The code of a value is its id plus 1.
+ * One field of a block: a dictionary of its values in the order of their first rows, and a code for each row, which is the index of its
+ * value plus 1. Each part is decompressed when it is first needed. Not thread-safe.
  *
- * <p>It is stored as three sections: the codes, the lengths of the values, and their bytes. The codes are one plane of low bytes and, beyond
- * 254 values, one of high bytes. A value's first row stores 0, and any other row its code plus 1.
+ * <p>After the numbers of values and partitions, it is stored as these sections:
+ *
+ * <ol>
+ *   <li>The low byte of each row and, beyond 254 values, the high bytes. A value's first row stores 0, and any other row its code plus 1.
+ *   <li>The length of each value.
+ *   <li>The partition of each value, by its hash, unless there is only one. So finding a value decompresses a 16th of a large dictionary.
+ *   <li>For each partition, the bytes of its values.
+ * </ol>
  */
 final class Column {
     static final int ABSENT = 0;
+    static final int PARTITION_COUNT = 16;
 
     private static final int MAX_NARROW_VALUE_COUNT = 254;
 
-    private final char[] codes;
-    private final byte[] bytes;
-    /** The value of {@code code} is at {@code [offsets[code - 1], offsets[code])}. */
-    private final int[] offsets;
+    private final int rowCount;
+    private final ByteReader[] storedPlanes;
+    private final ByteReader[] storedPartitions;
+    /** The decompressed bytes of each partition. */
+    private final byte[][] partitionBytes;
 
-    /** Collects a column. It is reused for all blocks. */
-    static final class Builder {
-        private final ValueDictionary dictionary;
-        private final char[] storedCodes = new char[BlockBuilder.MAX_ROWS];
+    // By code.
+    private final byte[] partitions;
+    private final int[] starts;
+    private final int[] lengths;
 
-        Builder(KeyHasher hasher) {
-            dictionary = new ValueDictionary(hasher);
-        }
+    private char @Nullable [] codes;
 
-        /** {@code length} is -1 for an absent value. */
-        void setValue(int row, byte[] value, int offset, int length) {
-            int newId = dictionary.getSize();
-            int id = length < 0
-                    ? ABSENT - 1
-                    : dictionary.addValue(dictionary.computeHash(value, offset, length), value, offset, length);
-            storedCodes[row] = (char) (id == newId ? 0 : id + 2);
-        }
-
-        int getValueBytes() {
-            return dictionary.getOffset(dictionary.getSize());
-        }
-
-        /** Writes the first {@code rowCount} rows, and empties the column. */
-        void writeTo(ByteWriter output, int rowCount, ByteWriter buffer) {
-            output.writeVarint(dictionary.getSize());
-            buffer.clear();
-            for (int shift = 0;
-                    shift < (isNarrow(dictionary.getSize()) ? Byte.SIZE : Character.SIZE);
-                    shift += Byte.SIZE) {
-                int start = buffer.reserve(rowCount);
-                byte[] plane = buffer.getBytes();
-                for (int row = 0; row < rowCount; row++) {
-                    plane[start + row] = (byte) (storedCodes[row] >>> shift);
-                }
-            }
-            Sections.writeSection(output, buffer);
-            buffer.clear();
-            for (int id = 0; id < dictionary.getSize(); id++) {
-                buffer.writeVarint(dictionary.getLength(id));
-            }
-            Sections.writeSection(output, buffer);
-            buffer.clear();
-            buffer.writeBytes(dictionary.getBytes(), 0, getValueBytes());
-            Sections.writeSection(output, buffer);
-            dictionary.clear();
-        }
-    }
-
-    /** The result can share the array of {@code input}. */
     Column(ByteReader input, int rowCount) {
-        offsets = new int[input.readVarintAsInt() + 1];
-        codes = readCodes(Sections.readSection(input), rowCount, isNarrow(offsets.length - 1));
-        ByteReader lengths = Sections.readSection(input);
-        ByteReader values = Sections.readSection(input);
-        bytes = values.getBytes();
-        offsets[0] = values.skip(0);
-        for (int code = 1; code < offsets.length; code++) {
-            offsets[code] = offsets[code - 1] + (int) lengths.readVarint();
+        this.rowCount = rowCount;
+        int valueCount = input.readVarintAsInt();
+        partitionBytes = new byte[input.readVarintAsInt()][];
+        storedPlanes = skipSections(input, countPlanes(valueCount));
+        ByteReader storedLengths = Sections.readSection(input);
+        partitions = new byte[valueCount + 1];
+        byte[] partitionIndexes = readSectionBytes(input);
+        System.arraycopy(partitionIndexes, 0, partitions, 1, partitionIndexes.length);
+        storedPartitions = skipSections(input, partitionBytes.length);
+        starts = new int[valueCount + 1];
+        lengths = new int[valueCount + 1];
+        var ends = new int[partitionBytes.length];
+        for (int code = 1; code <= valueCount; code++) {
+            lengths[code] = (int) storedLengths.readVarint();
+            starts[code] = ends[partitions[code]];
+            ends[partitions[code]] += lengths[code];
         }
     }
 
-    int getCode(int row) {
-        return codes[row];
+    /** Uses the upper bits, because the dictionary of the builder uses the lower ones. */
+    static int findPartition(int hash) {
+        return hash >>> (Integer.SIZE - Integer.numberOfTrailingZeros(PARTITION_COUNT));
+    }
+
+    static int countPlanes(int valueCount) {
+        return valueCount <= MAX_NARROW_VALUE_COUNT ? 1 : 2;
     }
 
     /** Returns the exclusive limit on the codes. */
     int getCodeCount() {
-        return offsets.length;
+        return lengths.length;
+    }
+
+    /** Returns the code of {@code value}, which has {@code hash}, or {@link #ABSENT} if no row has it. */
+    int findCode(byte[] value, int hash) {
+        int partition = findPartition(hash) & (partitionBytes.length - 1);
+        byte[] bytes = getPartition(partition);
+        for (int code = 1; code < lengths.length; code++) {
+            // One test, because each of the two alone is unpredictable.
+            if (((partitions[code] ^ partition) | (lengths[code] ^ value.length)) == 0
+                    && Arrays.equals(bytes, starts[code], starts[code] + value.length, value, 0, value.length)) {
+                return code;
+            }
+        }
+        return ABSENT;
     }
 
     /** Makes the value of {@code code} the field {@code index} of {@code record}. */
@@ -97,28 +91,54 @@ final class Column {
         if (code == ABSENT) {
             record.removeField(index);
         } else {
-            record.setField(index, bytes, offsets[code - 1], offsets[code]);
+            record.setField(index, getPartition(partitions[code]), starts[code], starts[code] + lengths[code]);
         }
     }
 
-    private static boolean isNarrow(int valueCount) {
-        return valueCount <= MAX_NARROW_VALUE_COUNT;
+    /** Returns the code of each row. The caller must not modify the result. */
+    char[] getCodes() {
+        if (codes == null) {
+            codes = decodeCodes();
+        }
+        return codes;
     }
 
-    private static char[] readCodes(ByteReader planes, int rowCount, boolean isNarrow) {
-        byte[] bytes = planes.getBytes();
-        int lowStart = planes.skip(rowCount);
-        int highStart = isNarrow ? lowStart : planes.skip(rowCount);
-        int mask = isNarrow ? 0xFF : 0xFFFF;
-        var codes = new char[rowCount];
+    private char[] decodeCodes() {
+        byte[] lowBytes = readSectionBytes(storedPlanes[0]);
+        byte[] highBytes = storedPlanes.length == 1 ? new byte[rowCount] : readSectionBytes(storedPlanes[1]);
+        var decoded = new char[rowCount];
         int valueCount = 0;
         for (int row = 0; row < rowCount; row++) {
-            int stored = ((bytes[lowStart + row] & 0xFF) | bytes[highStart + row] << Byte.SIZE) & mask;
+            int stored = (lowBytes[row] & 0xFF) | (highBytes[row] & 0xFF) << Byte.SIZE;
             // Without a branch, because new values come at random.
             int isNew = (stored - 1) >>> (Integer.SIZE - 1);
             valueCount += isNew;
-            codes[row] = (char) (stored - 1 + (-isNew & (valueCount + 1)));
+            decoded[row] = (char) (stored - 1 + (-isNew & (valueCount + 1)));
         }
-        return codes;
+        return decoded;
+    }
+
+    private byte[] getPartition(int partition) {
+        if (partitionBytes[partition] == null) {
+            partitionBytes[partition] = readSectionBytes(storedPartitions[partition]);
+        }
+        return partitionBytes[partition];
+    }
+
+    private static byte[] readSectionBytes(ByteReader input) {
+        ByteReader section = Sections.readSection(input);
+        int length = section.getRemainingBytes();
+        int start = section.skip(length);
+        return length == section.getBytes().length ? section.getBytes() : Arrays.copyOfRange(section.getBytes(), start, start + length);
+    }
+
+    /** Returns a reader at the start of each of the next {@code count} sections. */
+    private static ByteReader[] skipSections(ByteReader input, int count) {
+        var sections = new ByteReader[count];
+        for (int index = 0; index < count; index++) {
+            sections[index] = new ByteReader(input.getBytes(), input.skip(0), input.getRemainingBytes());
+            Sections.skipSection(input);
+        }
+        return sections;
     }
 }

@@ -12,13 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The counts of one query at one site. A key whose count the scan has only bounded takes another pass. */
+/**
+ * The counts of one query at one site. A read of what the first pass has only bounded takes another pass, and throws {@link
+ * UnreadableException} if records have been lost since.
+ */
 final class QueryCut implements Cut {
     private final RecordScan scan;
     private final KeyHasher hasher;
     private final Coverage coverage;
-    private final BoundedCounts counts;
     private final Map<Key, Long> recounted = new HashMap<>();
+    private BoundedCounts counts;
+    private boolean isRefined;
     private volatile boolean isInvalid;
 
     private QueryCut(RecordScan scan, KeyHasher hasher, Coverage coverage, BoundedCounts counts) {
@@ -36,31 +40,23 @@ final class QueryCut implements Cut {
                 scan, hasher, createCoverage(scan, query, 0, endMs, List.of()), new BoundedCounts(hasher, 0));
     }
 
-    /** Makes the passes that the counts need. It can take seconds, and keeps {@code scan} open only if it may need more. */
+    /** Makes a pass, which can take seconds. It keeps {@code scan} open only if a read may need another. */
     static QueryCut countRecords(RecordScan scan, RankingDefinition query, KeyHasher hasher, long maxBytes) {
-        var counts = new BoundedCounts(hasher, maxBytes);
         List<Gap> gaps = List.of();
-        boolean isRefined = false;
         while (true) {
+            var counts = new BoundedCounts(hasher, maxBytes);
             RecordScan.Pass pass = scan.runPass(gaps, counts);
             List<Gap> merged = Gaps.mergeGaps(gaps, pass.newGaps());
             gaps = Gaps.limitGaps(merged);
-            if (gaps.size() < merged.size()) {
-                counts = new BoundedCounts(hasher, maxBytes); // The pass has counted positions that are now excluded.
-                continue;
-            }
-            Optional<BoundedCounts> refined = isRefined ? Optional.empty() : counts.planNextPass();
-            if (refined.isEmpty()) {
-                Coverage coverage =
-                        createCoverage(scan, query, pass.total(), ((Window.Past) query.window()).toMs(), gaps);
+            // Otherwise the pass has counted positions that are now excluded.
+            if (gaps.size() == merged.size()) {
+                Coverage coverage = createCoverage(scan, query, pass.total(), ((Window.Past) query.window()).toMs(), gaps);
                 counts = coverage.stopped() ? new BoundedCounts(hasher, 0) : counts;
                 if (counts.isComplete()) {
                     scan.close();
                 }
                 return new QueryCut(scan, hasher, coverage, counts);
             }
-            counts = refined.get();
-            isRefined = true;
         }
     }
 
@@ -84,7 +80,6 @@ final class QueryCut implements Cut {
         return getCounts(List.of(key))[0];
     }
 
-    /** Throws {@link UnreadableException} if it needs a pass, and records have been lost since the first. */
     @Override
     public long[] getCounts(List<Key> keys) {
         List<Key> unknown = keys.stream()
@@ -99,6 +94,15 @@ final class QueryCut implements Cut {
 
     @Override
     public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
+        LargestKeys largest = counts.findLargest(threshold, limit, maxKeyBytes);
+        if (isRefined || largest.maxOmittedCount() != counts.getBound() || counts.getBound() <= threshold) {
+            return largest;
+        }
+        isRefined = true;
+        counts.planNextPass().ifPresent(refined -> {
+            repeatPass(refined);
+            counts = refined;
+        });
         return counts.findLargest(threshold, limit, maxKeyBytes);
     }
 
@@ -114,18 +118,22 @@ final class QueryCut implements Cut {
             ids.addValue(hasher.computeHash(bytes), bytes, 0, bytes.length);
         }
         var sums = new long[keys.size()];
-        RecordScan.Pass pass = scan.runPass(coverage.gaps(), (key, offset, length, weight) -> {
+        repeatPass((key, offset, length, weight) -> {
             int id = ids.findId(hasher.computeHash(key, offset, length), key, offset, length);
             if (id != ValueDictionary.NO_ID) {
                 sums[id] += weight;
             }
         });
-        if (pass.total() != coverage.total()) {
-            isInvalid = true;
-            throw new UnreadableException("the retained records of a running query have been deleted or damaged");
-        }
         for (int id = 0; id < sums.length; id++) {
             recounted.put(keys.get(id), sums[id]);
+        }
+    }
+
+    /** Every counted record has a positive weight, so an equal total shows that none is missing. */
+    private void repeatPass(KeySink sink) {
+        if (scan.runPass(coverage.gaps(), sink).total() != coverage.total()) {
+            isInvalid = true;
+            throw new UnreadableException("the retained records of a running query have been deleted or damaged");
         }
     }
 

@@ -57,7 +57,7 @@ final class RecordScan implements Closeable {
 
     /** Gives {@code sink} the records of the interval at every readable position outside {@code excluded}. */
     Pass runPass(List<Gap> excluded, KeySink sink) {
-        var counter = new BlockCounter(query);
+        var counter = new BlockCounter(query, store.getHasher());
         List<Gap> gaps = new ArrayList<>();
         List<SegmentReader> readers = openSegments();
         long total = 0;

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.retained;
 
+import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -75,6 +76,11 @@ final class RecordStore implements Closeable {
         this.hasher = hasher;
         this.incarnationId = incarnationId;
         updateStatistics();
+    }
+
+    /** Returns the hash of the log's keys, which also partitions the dictionaries. */
+    KeyHasher getHasher() {
+        return hasher;
     }
 
     RetentionStatistics getStatistics() {
