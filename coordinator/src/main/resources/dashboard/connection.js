@@ -1,9 +1,11 @@
 /** @file Reads from the coordinators, with failover. It uses fetch, because EventSource cannot send a token. */
 
+/** @import {TokenCause} from "./token.js" */
 /** @import {Answer, CoordinatorStatus, Replica} from "./types.js" */
 
 /** A healthy stream has a comment every second. */
 const SILENCE_TIMEOUT_MS = 3000;
+const COMMAND_TIMEOUT_MS = 10_000;
 const RECONNECT_DELAY_MS = 250;
 const TOKEN_STORAGE_KEY = "edgetopk.token";
 
@@ -34,7 +36,7 @@ export class Connection {
   #token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   #requestToken;
 
-  /** @param {(wasRefused: boolean) => Promise<string>} requestToken */
+  /** @param {(cause: TokenCause) => Promise<string>} requestToken */
   constructor(requestToken) {
     this.#requestToken = requestToken;
   }
@@ -52,8 +54,7 @@ export class Connection {
       } catch (error) {
         if (signal.aborted) return;
         if (error instanceof ApiError && [401, 403].includes(error.status)) {
-          this.#token = await this.#requestToken(this.#token !== null);
-          sessionStorage.setItem(TOKEN_STORAGE_KEY, this.#token);
+          await this.#askForToken(this.#token === null ? "missing" : "refused");
           continue;
         }
         listener.handleFailure(error);
@@ -91,6 +92,28 @@ export class Connection {
   }
 
   /**
+   * Sends a write to the page's own replica, because no other accepts one from this origin.
+   * @param {"POST" | "DELETE"} method
+   * @param {string} path
+   * @param {string} [body] JSON
+   */
+  async sendCommand(method, path, body) {
+    const response = await this.#request(path, AbortSignal.timeout(COMMAND_TIMEOUT_MS), { method, body }, this.#ownUrl);
+    return parseJson(await response.text());
+  }
+
+  /** Asks for a token that may run queries. */
+  replaceToken() {
+    return this.#askForToken("query");
+  }
+
+  /** @param {TokenCause} cause */
+  async #askForToken(cause) {
+    this.#token = await this.#requestToken(cause);
+    sessionStorage.setItem(TOKEN_STORAGE_KEY, this.#token);
+  }
+
+  /**
    * Sends no Last-Event-ID: the first event then proves that the replica is current.
    * @param {string} path
    * @param {StreamListener} listener
@@ -123,11 +146,12 @@ export class Connection {
   /**
    * @param {string} path
    * @param {AbortSignal} signal
+   * @param {RequestInit} [options]
    */
-  async #request(path, signal) {
+  async #request(path, signal, options, baseUrl = this.#currentUrl) {
     /** @type {Record<string, string>} */
     const headers = this.#token === null ? {} : { Authorization: `Bearer ${this.#token}` };
-    const response = await fetch(this.#currentUrl + path, { headers, signal, cache: "no-store" });
+    const response = await fetch(baseUrl + path, { ...options, headers, signal, cache: "no-store" });
     if (!response.ok) {
       throw new ApiError(response.status, await response.json().catch(() => ({})));
     }

@@ -20,7 +20,7 @@ import {
   formatSiteList,
   formatTime,
 } from "./format.js";
-import { createViewUrl, isLiveView, openView } from "./view.js";
+import { NO_KEY, createViewUrl, isLiveView, openView } from "./view.js";
 
 const STORED_ANSWER_INTERVAL_MS = 60_000;
 
@@ -35,7 +35,7 @@ export class KeyPanel {
     this.#dialog.addEventListener("close", () => {
       if (!this.#isShown || this.#dialog.open) return; // The view has closed it, not the user.
       this.#isShown = false;
-      openView({ key: "" });
+      openView(NO_KEY);
     });
   }
 
@@ -202,7 +202,7 @@ function renderHistory(points, isLive) {
   updateRows(getElement("key-history-rows"), rankChanges.reverse(), (point) => [
     {
       text: formatTime(point.time),
-      href: createViewUrl({ at: isLive && point === points.at(-1) ? "" : point.time, period: "", key: "" }),
+      href: createViewUrl({ at: isLive && point === points.at(-1) ? "" : point.time, period: "", ...NO_KEY }),
       title: "Show the ranking then",
     },
     { text: formatRank(point), className: getCoverageName(point) ? "number warning" : "number" },

@@ -3,6 +3,7 @@
 /** @import {RankingSummary, Replica} from "./types.js" */
 
 import { renderBanner } from "./banner.js";
+import { Breakdown } from "./breakdown.js";
 import { ChangeList } from "./changes.js";
 import { Connection } from "./connection.js";
 import { getElement, setText, updateCell, updateChildren } from "./dom.js";
@@ -26,6 +27,7 @@ const connection = new Connection(requestToken);
 const table = new RankingTable(requestRender);
 const changeList = new ChangeList(requestRender);
 const keyPanel = new KeyPanel(requestRender);
+const breakdown = new Breakdown(connection, requestRender);
 const wan = new WanHistory();
 /** @type {RankingSummary[]} */
 let summaries = [];
@@ -83,6 +85,7 @@ function renderPage() {
   table.render(ranking && answer && { ranking, answer, summary, view, isCurrent, isDisconnected });
   changeList.render(isLive && ranking ? ranking.changeLog : null);
   keyPanel.render(ranking, definition, view);
+  breakdown.render(answer, definition, view);
   renderSites(sites, view.site);
   renderWan(wan.points, isLive && isConnected);
   updateChildren(getElement("replicas"), "li", replicas, (item, { id, role }) => {

@@ -1,6 +1,14 @@
-/** @file The dialog that asks for the read token. */
+/** @file The dialog that asks for a token. */
 
 import { getElement, setText } from "./dom.js";
+
+/** @typedef {keyof typeof MESSAGES} TokenCause */
+
+const MESSAGES = {
+  missing: "This cluster needs a token. Paste its read or query token",
+  refused: "The token was refused. Paste the cluster's read or query token",
+  query: "Paste the cluster's query token",
+};
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("token-dialog"));
 
@@ -9,13 +17,12 @@ export function isTokenRequested() {
 }
 
 /**
- * @param {boolean} wasRefused
+ * @param {TokenCause} cause
  * @returns {Promise<string>}
  */
-export function requestToken(wasRefused) {
+export function requestToken(cause) {
   const input = /** @type {HTMLInputElement} */ (getElement("token"));
-  const message = wasRefused ? "The token was refused." : "This cluster needs a token.";
-  setText(getElement("token-message"), `${message} Paste its read token, which is kept for this tab only.`);
+  setText(getElement("token-message"), `${MESSAGES[cause]}, which is kept for this tab only.`);
   input.value = "";
   dialog.showModal();
   return new Promise((resolve) => {

@@ -11,6 +11,7 @@
 /**
  * @typedef {object} Definition
  * @property {string[]} [key]
+ * @property {string} [separator]
  * @property {string[]} [where]
  * @property {string} [weight]
  * @property {string} [window]
@@ -28,6 +29,20 @@
  * @property {number} counted
  * @property {number} skipped
  * @property {number} too_old
+ */
+
+/** @typedef {{retention: string, fields: string[]}} Retention */
+
+/**
+ * @typedef {object} QueryAnswer
+ * @property {boolean} complete
+ * @property {number} progress
+ * @property {{from: string, to: string}} query
+ * @property {BlockedReason} [blocked_reason]
+ * @property {{key: string, count_min: bigint}[]} ranking
+ * @property {bigint} [total]
+ * @property {{id: string, gaps: unknown[], forked?: boolean, lost_before?: string, lagging_senders: number, clock_offset_ms?: number}[]} sites
+ * @property {string[]} excluded_sites
  */
 
 /** @typedef {"unreachable_sites" | "resolving" | "state_limit" | "link_limit" | "total_limit" | "merge_conflict"} BlockedReason */

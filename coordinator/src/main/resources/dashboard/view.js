@@ -13,10 +13,17 @@
  * @property {string} site part of a site ID
  * @property {string} key the opened key, or ""
  * @property {string} range of the opened key's history, in hours
+ * @property {string} by the field by which the opened key's retained records are ranked, or ""
+ * @property {string} from with to, the RFC 3339 times of those records, or ""
+ * @property {string} to
+ * @property {string} filters the JSON of pairs of a field and the value that those records must have, or ""
  */
 
+/** What a key's dialog drops when it closes. */
+export const NO_KEY = { key: "", by: "", from: "", to: "", filters: "" };
+
 /** @type {View} */
-const DEFAULTS = { ranking: "", at: "", period: "", movement: "5", search: "", site: "", key: "", range: "6" };
+const DEFAULTS = { ranking: "", at: "", period: "", movement: "5", search: "", site: "", range: "6", ...NO_KEY };
 
 /** @param {string} text */
 const isTime = (text) => !Number.isNaN(Date.parse(text));
@@ -24,6 +31,9 @@ const isTime = (text) => !Number.isNaN(Date.parse(text));
 /** @type {Record<string, (text: string) => boolean>} */
 const VALIDATORS = {
   at: isTime,
+  from: isTime,
+  to: isTime,
+  filters: isFilterList,
   period: (text) => text === "last" || isTime(text),
   movement: (text) => ["1", "5", "15", "60"].includes(text),
   range: (text) => ["1", "6", "24", "168"].includes(text),
@@ -36,6 +46,25 @@ export function getView() {
     ([name, text]) => Object.hasOwn(DEFAULTS, name) && VALIDATORS[name]?.(text) !== false,
   );
   return { ...DEFAULTS, ...Object.fromEntries(valid) };
+}
+
+/** @param {string} text */
+function isFilterList(text) {
+  try {
+    /** @type {unknown[][]} */
+    const filters = JSON.parse(text);
+    return filters.every((pair) => pair.length === 2 && pair.every((part) => typeof part === "string"));
+  } catch {
+    return false;
+  }
+}
+
+/**
+ * @param {View} view
+ * @returns {[string, string][]}
+ */
+export function getFilters({ filters }) {
+  return JSON.parse(filters || "[]");
 }
 
 /** @param {View} view */
