@@ -2,7 +2,6 @@ package io.edgetopk.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.edgetopk.cli.terminal.QueryText;
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.QueryClient;
@@ -107,7 +106,7 @@ final class QueryOptions {
                 QueryAnswer answer = client.awaitAnswer(runningIds.element(), this::logProgress);
                 runningIds.remove();
                 boolean isFirst = index == 0;
-                listing.printListing(answer, output -> printTable(answer, isFirst, output));
+                listing.printListing(answer, output -> QueryText.printTable(answer, isFirst, output));
                 QueryText.formatWarnings(answer).forEach(LOG::warn);
                 areAllProved &= answer.status() != TopK.Status.BLOCKED;
             }
@@ -122,25 +121,6 @@ final class QueryOptions {
             progressLoggedNanos = System.nanoTime();
             LOG.info("The sites have scanned {}% of their records", (int) (100 * progress));
         }
-    }
-
-    private static void printTable(QueryAnswer answer, boolean isFirst, PrintWriter output) {
-        QuerySpec query = answer.query();
-        if (isFirst) {
-            output.println("From " + query.from() + " to " + query.to());
-        }
-        BigInteger total = answer.total();
-        var table = new TextTable(
-                "RANK", "COUNT", "SHARE", TerminalText.escape(String.join(",", requireNonNull(query.key()))));
-        for (TopK.Entry entry : answer.ranking()) {
-            String share = total == null
-                    ? null
-                    : RankingText.formatShare(OptionalDouble.of(entry.countMin() / total.doubleValue()));
-            table.addRow(entry.rank(), entry.countMin(), share, TerminalText.escapeKey(entry.key()));
-        }
-        table.addRow("all", total, "", "");
-        output.println();
-        table.printTo(output);
     }
 
     private static void cancelQueries(QueryClient client, Queue<String> queryIds) {

@@ -1,15 +1,43 @@
-package io.edgetopk.cli.terminal;
+package io.edgetopk.cli;
 
+import java.math.BigInteger;
+import java.util.OptionalDouble;
+import java.io.PrintWriter;
+import io.edgetopk.client.api.QuerySpec;
+import io.edgetopk.cli.terminal.RankingText;
+import io.edgetopk.cli.terminal.TerminalText;
+import static java.util.Objects.requireNonNull;
 import io.edgetopk.client.api.QueryAnswer;
 import io.edgetopk.client.api.TopK;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** What the answer of a query lacks, in words. */
+/** The answer of a query for a terminal. */
 public final class QueryText {
     private QueryText() {}
 
+    /** The first table of a series starts with its interval. */
+    public static void printTable(QueryAnswer answer, boolean isFirst, PrintWriter output) {
+        QuerySpec query = answer.query();
+        if (isFirst) {
+            output.println("From " + query.from() + " to " + query.to());
+        }
+        BigInteger total = answer.total();
+        var table = new TextTable(
+                "RANK", "COUNT", "SHARE", TerminalText.escape(String.join(",", requireNonNull(query.key()))));
+        for (TopK.Entry entry : answer.ranking()) {
+            String share = total == null
+                    ? null
+                    : RankingText.formatShare(OptionalDouble.of(entry.countMin() / total.doubleValue()));
+            table.addRow(entry.rank(), entry.countMin(), share, TerminalText.escapeKey(entry.key()));
+        }
+        table.addRow("all", total, "", "");
+        output.println();
+        table.printTo(output);
+    }
+
+    /** Returns what the answer lacks. */
     public static List<String> formatWarnings(QueryAnswer answer) {
         List<String> warnings = new ArrayList<>();
         if (answer.blockedReason() == TopK.BlockedReason.UNREACHABLE_SITES) {

@@ -1,5 +1,6 @@
 package io.edgetopk.cli.load;
 
+import io.edgetopk.client.api.RecordRetention;
 import io.edgetopk.cli.cluster.ClusterDirectory;
 import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Spec;
         name = "demo",
         description = {
             "Start a local cluster, send it skewed traffic with a flash crowd, and show the live ranking of all time and of the last minute.",
+            "Then attack one object, and find its clients in the retained records.",
             "Every answer is checked. At the end the cluster and its data are removed."
         })
 public final class DemoCommand implements Callable<Integer> {
@@ -76,6 +78,8 @@ public final class DemoCommand implements Callable<Integer> {
             description = "Port of the dashboard; the other nodes use higher ones. Default: any free ports.")
     private int basePort;
 
+    private final AtomicBoolean hasQuit = new AtomicBoolean();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var workload = new WorkloadSettings(
@@ -88,17 +92,20 @@ public final class DemoCommand implements Callable<Integer> {
                 Math.toIntExact(duration.toSeconds() / 4),
                 WorkloadSettings.DEFAULT_SEGMENTS_PER_SECOND,
                 /* singleUseShare= */ 0,
-                /* hasRecords= */ false);
+                /* hasRecords= */ true);
         PrintWriter out = spec.commandLine().getOut();
         out.printf("Starting %d coordinators and %d sites, each in its own process...%n", COORDINATOR_COUNT, siteCount);
         out.flush();
-        LoadReport report;
         try (var directory = new TemporaryDirectory("edgetopk-demo-");
                 var cluster = startCluster(directory.getPath())) {
-            report = runWorkload(cluster.getManifest(), workload, out);
+            ClusterManifest manifest = cluster.getManifest();
+            LoadReport report = runWorkload(manifest, workload, out);
+            OutputOptions.printLines(ReportText.formatSummary(report), out);
+            return OutputOptions.getExitCode(report.isPassed()
+                    && (hasQuit.get()
+                            || DemoIncident.runIncident(
+                                    LoadCommand.getUrls(manifest.sites()), LoadCommand.getUrls(manifest.coordinators()), out)));
         }
-        OutputOptions.printLines(ReportText.formatSummary(report), out);
-        return OutputOptions.getExitCode(report.isPassed());
     }
 
     private LocalCluster startCluster(Path directory) throws IOException, InterruptedException {
@@ -122,10 +129,10 @@ public final class DemoCommand implements Callable<Integer> {
         List<URI> coordinatorUrls = LoadCommand.getUrls(manifest.coordinators());
         LoadSettings settings = LoadSettings.of(LoadCommand.getUrls(manifest.sites()), coordinatorUrls, workload)
                 .withBatchInterval(BATCH_INTERVAL);
-        new AdminClient(coordinatorUrls, ClientOptions.createDefault())
-                .put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
+        var admin = new AdminClient(coordinatorUrls, ClientOptions.createDefault());
+        admin.put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
+        admin.put("/v1/admin/records", new RecordRetention("15m", DemoIncident.RETAINED_FIELDS, "256MiB", null), Object.class);
         var reader = new TopKReader(coordinatorUrls, ClientOptions.createDefault());
-        var hasQuit = new AtomicBoolean();
         try (LoadRun run = LoadRun.start(settings, AnalysisSettings.DEFAULT)) {
             try (var display = RankingDisplay.open(out, PLAIN_ROW_COUNT, () -> hasQuit.set(true))) {
                 long shownVersion = -1;

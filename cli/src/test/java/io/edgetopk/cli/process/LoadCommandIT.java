@@ -58,7 +58,8 @@ class LoadCommandIT {
                         ".bin",
                         "Ranking      last-minute",
                         "Forwarding",
-                        "PASSED");
+                        "PASSED",
+                        "18000  39.88%  203.0.113.7");
     }
 
     private LocalCluster startCluster() throws IOException, InterruptedException {
