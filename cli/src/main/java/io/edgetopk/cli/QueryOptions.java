@@ -1,20 +1,13 @@
 package io.edgetopk.cli;
 
-import static java.util.Objects.requireNonNull;
-
-import io.edgetopk.cli.terminal.RankingText;
-import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.QueryClient;
 import io.edgetopk.client.api.QueryAnswer;
 import io.edgetopk.client.api.QuerySpec;
 import io.edgetopk.client.api.RankingSpec;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;

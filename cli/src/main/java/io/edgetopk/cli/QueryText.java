@@ -1,16 +1,17 @@
 package io.edgetopk.cli;
 
-import java.math.BigInteger;
-import java.util.OptionalDouble;
-import java.io.PrintWriter;
-import io.edgetopk.client.api.QuerySpec;
+import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.cli.terminal.RankingText;
 import io.edgetopk.cli.terminal.TerminalText;
-import static java.util.Objects.requireNonNull;
 import io.edgetopk.client.api.QueryAnswer;
+import io.edgetopk.client.api.QuerySpec;
 import io.edgetopk.client.api.TopK;
+import java.io.PrintWriter;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.function.Predicate;
 
 /** The answer of a query for a terminal. */

@@ -1,6 +1,5 @@
 package io.edgetopk.cli.load;
 
-import io.edgetopk.client.api.RecordRetention;
 import io.edgetopk.cli.cluster.ClusterDirectory;
 import io.edgetopk.cli.cluster.ClusterManifest;
 import io.edgetopk.cli.cluster.ClusterSettings;
@@ -12,6 +11,7 @@ import io.edgetopk.cli.terminal.Section;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
+import io.edgetopk.client.api.RecordRetention;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.history.AnalysisSettings;
 import io.edgetopk.workload.history.IntervalStatistics;
@@ -104,7 +104,9 @@ public final class DemoCommand implements Callable<Integer> {
             return OutputOptions.getExitCode(report.isPassed()
                     && (hasQuit.get()
                             || DemoIncident.runIncident(
-                                    LoadCommand.getUrls(manifest.sites()), LoadCommand.getUrls(manifest.coordinators()), out)));
+                                    LoadCommand.getUrls(manifest.sites()),
+                                    LoadCommand.getUrls(manifest.coordinators()),
+                                    out)));
         }
     }
 
@@ -131,7 +133,10 @@ public final class DemoCommand implements Callable<Integer> {
                 .withBatchInterval(BATCH_INTERVAL);
         var admin = new AdminClient(coordinatorUrls, ClientOptions.createDefault());
         admin.put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
-        admin.put("/v1/admin/records", new RecordRetention("15m", DemoIncident.RETAINED_FIELDS, "256MiB", null), Object.class);
+        admin.put(
+                "/v1/admin/records",
+                new RecordRetention("15m", DemoIncident.RETAINED_FIELDS, "256MiB", null),
+                Object.class);
         var reader = new TopKReader(coordinatorUrls, ClientOptions.createDefault());
         try (LoadRun run = LoadRun.start(settings, AnalysisSettings.DEFAULT)) {
             try (var display = RankingDisplay.open(out, PLAIN_ROW_COUNT, () -> hasQuit.set(true))) {

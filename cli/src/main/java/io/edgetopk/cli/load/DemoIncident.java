@@ -1,16 +1,16 @@
 package io.edgetopk.cli.load;
 
+import io.edgetopk.cli.QueryText;
 import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.QueryClient;
+import io.edgetopk.client.RecordProducer;
+import io.edgetopk.client.api.QueryAnswer;
+import io.edgetopk.client.api.QuerySpec;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.io.PrintWriter;
-import io.edgetopk.client.api.QueryAnswer;
-import io.edgetopk.client.QueryClient;
-import io.edgetopk.client.api.QuerySpec;
-import io.edgetopk.cli.QueryText;
-import io.edgetopk.client.RecordProducer;
-import java.net.URI;
 
 /** The end of the demo: a few clients attack one object, and queries find them afterwards. */
 final class DemoIncident {
@@ -29,7 +29,9 @@ final class DemoIncident {
 
     /** Returns true if the query has found exactly the requests that were sent. */
     static boolean runIncident(List<URI> siteUrls, List<URI> coordinatorUrls, PrintWriter out) throws IOException {
-        out.printf("%nAn incident: %s is attacked at every site. No ranking counts clients, so look back:%n", ATTACKED_KEY);
+        out.printf(
+                "%nAn incident: %s is attacked at every site. No ranking counts clients, so look back:%n",
+                ATTACKED_KEY);
         out.printf("$ edgetopk explain %s --by client,status --since 1m%n", ATTACKED_KEY);
         out.flush();
         for (URI siteUrl : siteUrls) {
@@ -44,8 +46,13 @@ final class DemoIncident {
         QueryText.formatWarnings(clients).forEach(out::println);
         boolean isExact = clients.ranking().size() == REQUEST_COUNTS.size()
                 && clients.ranking().stream()
-                        .allMatch(entry -> entry.countMin() == (long) siteUrls.size() * REQUEST_COUNTS.getOrDefault(entry.key(), 0));
-        out.printf("%n%s%n", isExact ? "PASSED       the query found every request that was sent" : "FAILED       the query differs from what was sent");
+                        .allMatch(entry -> entry.countMin()
+                                == (long) siteUrls.size() * REQUEST_COUNTS.getOrDefault(entry.key(), 0));
+        out.printf(
+                "%n%s%n",
+                isExact
+                        ? "PASSED       the query found every request that was sent"
+                        : "FAILED       the query differs from what was sent");
         return isExact;
     }
 

@@ -1,12 +1,12 @@
 package io.edgetopk.cli.client;
 
-import io.edgetopk.client.ClientOptions;
-import io.edgetopk.client.RecordProducer;
 import static io.edgetopk.cli.client.BrowserTab.ENTER;
 import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 import static io.edgetopk.cli.process.ProgramRun.runEdgetopk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.client.ClientOptions;
+import io.edgetopk.client.RecordProducer;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -125,12 +125,26 @@ class DashboardIT extends BrowserTestBase {
     @Test
     void breaksAKeyDownByRetainedFieldsAndSharesTheView() throws Exception {
         try (var cluster = new TestCluster(directory, 2, 1, 0)) {
-            runEdgetopk(directory, "records", "retain", "--fields=key,client,status,agent", "--url=" + cluster.getUrl("c1"));
+            runEdgetopk(
+                    directory,
+                    "records",
+                    "retain",
+                    "--fields=key,client,status,agent",
+                    "--url=" + cluster.getUrl("c1"));
             for (String siteId : List.of("s1", "s2")) {
-                try (var producer = new RecordProducer(cluster.getUrl(siteId), ClientOptions.createDefault(), List.of("key"), null)) {
+                try (var producer = new RecordProducer(
+                        cluster.getUrl(siteId), ClientOptions.createDefault(), List.of("key"), null)) {
                     for (int index = 0; index < 100; index++) {
                         String client = index < 60 ? "<b>\"bot\"</b>" : "user-" + siteId;
-                        producer.add(Map.of("key", index < 80 ? "/login" : "/other", "client", client, "status", index < 45 ? 401 : 200, "agent", "curl"));
+                        producer.add(Map.of(
+                                "key",
+                                index < 80 ? "/login" : "/other",
+                                "client",
+                                client,
+                                "status",
+                                index < 45 ? 401 : 200,
+                                "agent",
+                                "curl"));
                     }
                 }
             }
@@ -140,7 +154,9 @@ class DashboardIT extends BrowserTestBase {
                     "--read-token-file=" + Files.writeString(directory.resolve("read.token"), TOKEN),
                     "--query-token-file=" + Files.writeString(directory.resolve("query.token"), "query-" + TOKEN));
             URI url = cluster.getUrl("c1");
-            awaitCondition().ignoreExceptions().until(() -> !readAllowedOrigin(url, url.toString()).isEmpty());
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> !readAllowedOrigin(url, url.toString()).isEmpty());
             tab.openPage(url);
             tab.waitForSubstrings("#token-message", "needs a token");
             tab.pressKeys("#token", TOKEN + ENTER);
@@ -153,13 +169,32 @@ class DashboardIT extends BrowserTestBase {
             tab.waitForSubstrings("#breakdown-summary", "Choose a field");
 
             tab.pressKeys("#breakdown-field", "c");
-            tab.waitForTexts("#breakdown-rows td", "<b>\"bot\"</b>", "120", "75.00%", "user-s1", "20", "12.50%", "user-s2", "20", "12.50%");
+            tab.waitForTexts(
+                    "#breakdown-rows td",
+                    "<b>\"bot\"</b>",
+                    "120",
+                    "75.00%",
+                    "user-s1",
+                    "20",
+                    "12.50%",
+                    "user-s2",
+                    "20",
+                    "12.50%");
             tab.clickElement("#breakdown-rows a");
-            tab.waitForTexts("#breakdown-heading, #breakdown-rows td", "status", "401", "90", "75.00%", "200", "30", "25.00%");
+            tab.waitForTexts(
+                    "#breakdown-heading, #breakdown-rows td", "status", "401", "90", "75.00%", "200", "30", "25.00%");
 
             cluster.killNode("s2");
             tab.reloadPage();
-            tab.waitForTexts("#breakdown-filters li, #breakdown-rows td", "client = <b>\"bot\"</b> ×", "401", "45", "75.00%", "200", "15", "25.00%");
+            tab.waitForTexts(
+                    "#breakdown-filters li, #breakdown-rows td",
+                    "client = <b>\"bot\"</b> ×",
+                    "401",
+                    "45",
+                    "75.00%",
+                    "200",
+                    "15",
+                    "25.00%");
             tab.waitForSubstrings("#breakdown-warning", "s2");
             tab.clickElement("#breakdown-filters a");
             tab.waitForTexts("#breakdown-rows td", "401", "45", "56.25%", "200", "35", "43.75%");

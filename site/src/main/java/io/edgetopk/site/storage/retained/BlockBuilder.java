@@ -20,7 +20,8 @@ final class BlockBuilder {
     private final ColumnBuilder[] columns;
     private final ByteWriter timeDeltas = new ByteWriter();
     private final ByteWriter encodedColumns = new ByteWriter();
-    private final ByteWriter[] buffers = Stream.generate(ByteWriter::new).limit(Column.PARTITION_COUNT).toArray(ByteWriter[]::new);
+    private final ByteWriter[] buffers =
+            Stream.generate(ByteWriter::new).limit(Column.PARTITION_COUNT).toArray(ByteWriter[]::new);
     private long first;
     private long priorTimeMs;
     private int rowCount;

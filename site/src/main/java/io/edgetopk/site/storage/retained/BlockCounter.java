@@ -1,7 +1,5 @@
 package io.edgetopk.site.storage.retained;
 
-import java.util.stream.IntStream;
-import io.edgetopk.site.storage.table.KeyHasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.Key;
@@ -13,11 +11,13 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.ingest.RecordFilter;
 import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.table.KeyHasher;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCounter {
     private static final long UNKNOWN = Long.MIN_VALUE;
-    private static final int[] ALL_ROWS = IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
+    private static final int[] ALL_ROWS =
+            IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
 
     /** A function of some fields of {@link #record}: a record's weight, or a negative value if the query leaves it out. */
     private record Step(List<String> fieldNames, LongSupplier function) {}

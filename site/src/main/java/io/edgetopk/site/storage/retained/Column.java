@@ -1,10 +1,10 @@
 package io.edgetopk.site.storage.retained;
 
-import java.util.Arrays;
-import io.edgetopk.site.storage.disk.ByteReader;
-import org.jspecify.annotations.Nullable;
 import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.Sections;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One field of a block: a dictionary of its values in the order of their first rows, and a code for each row, which is the index of its
@@ -129,7 +129,9 @@ final class Column {
         ByteReader section = Sections.readSection(input);
         int length = section.getRemainingBytes();
         int start = section.skip(length);
-        return length == section.getBytes().length ? section.getBytes() : Arrays.copyOfRange(section.getBytes(), start, start + length);
+        return length == section.getBytes().length
+                ? section.getBytes()
+                : Arrays.copyOfRange(section.getBytes(), start, start + length);
     }
 
     /** Returns a reader at the start of each of the next {@code count} sections. */

@@ -1,8 +1,8 @@
 package io.edgetopk.site.storage.retained;
 
 import io.edgetopk.site.storage.disk.ByteWriter;
-import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.disk.Sections;
+import io.edgetopk.site.storage.table.KeyHasher;
 import java.util.stream.Stream;
 
 /** Collects and encodes one {@link Column}. It is reused for all blocks. */
@@ -62,7 +62,8 @@ final class ColumnBuilder {
         Sections.writeSection(output, buffer);
         Stream.of(buffers).forEach(ByteWriter::clear);
         for (int id = 0; id < valueCount; id++) {
-            buffers[partitions[id] & (partitionCount - 1)].writeBytes(dictionary.getBytes(), dictionary.getOffset(id), dictionary.getLength(id));
+            buffers[partitions[id] & (partitionCount - 1)].writeBytes(
+                    dictionary.getBytes(), dictionary.getOffset(id), dictionary.getLength(id));
         }
         for (int partition = 0; partition < partitionCount; partition++) {
             Sections.writeSection(output, buffers[partition]);

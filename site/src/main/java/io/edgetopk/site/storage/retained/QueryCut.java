@@ -10,7 +10,6 @@ import io.edgetopk.site.storage.table.KeyHasher;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * The counts of one query at one site. A read of what the first pass has only bounded takes another pass, and throws {@link
@@ -50,7 +49,8 @@ final class QueryCut implements Cut {
             gaps = Gaps.limitGaps(merged);
             // Otherwise the pass has counted positions that are now excluded.
             if (gaps.size() == merged.size()) {
-                Coverage coverage = createCoverage(scan, query, pass.total(), ((Window.Past) query.window()).toMs(), gaps);
+                Coverage coverage =
+                        createCoverage(scan, query, pass.total(), ((Window.Past) query.window()).toMs(), gaps);
                 counts = coverage.stopped() ? new BoundedCounts(hasher, 0) : counts;
                 if (counts.isComplete()) {
                     scan.close();
