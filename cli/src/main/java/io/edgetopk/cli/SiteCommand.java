@@ -77,7 +77,7 @@ final class SiteCommand implements Callable<Integer> {
     /** An acknowledged event is durable, so a signal waits only briefly, for the retained records that are still in memory. */
     @Override
     public Integer call() throws IOException, InterruptedException {
-        var server = new SiteServer(createSettings());
+        var server = new SiteServer(createSettings()).enableWarmUp();
         var stopped = new CompletableFuture<Boolean>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             server.requestStop();
