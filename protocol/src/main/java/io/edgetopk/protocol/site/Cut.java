@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import java.util.List;
@@ -43,6 +44,14 @@ public interface Cut {
                             .count());
         }
     }
+
+    /**
+     * The result of {@link #findByLocators}.
+     *
+     * @param keys names with events, in any order
+     * @param maxOmittedCount no other name with one of the locators has a larger count
+     */
+    record LocatedKeys(List<KeyCount> keys, long maxOmittedCount) {}
 
     /** The offsets of the dormant keys. */
     interface Offsets {
@@ -100,6 +109,19 @@ public interface Cut {
      * higher {@link LargestKeys#maxOmittedCount}, provided that it lowers that bound if the query is repeated.
      */
     LargestKeys findLargest(long threshold, int limit, long maxKeyBytes);
+
+    /** Returns true if {@link #findByLocators} omits no key with events. That can end at any time. */
+    default boolean findsLocators() {
+        return false;
+    }
+
+    /**
+     * Returns the names that have one of {@code locators} under {@code function}. Called for all locators of a certificate in every
+     * tick, so it must not scan all keys. The default knows none.
+     */
+    default LocatedKeys findByLocators(Locators function, List<Key> locators) {
+        return new LocatedKeys(List.of(), getCoverage().total());
+    }
 
     /**
      * Returns every key that has had an event since the cut with {@code previousProgress}, and whose count is greater than

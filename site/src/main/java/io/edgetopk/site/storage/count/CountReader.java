@@ -1,6 +1,8 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.run.RunSet;
@@ -8,12 +10,14 @@ import io.edgetopk.site.storage.table.CountArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +96,26 @@ final class CountReader {
     Optional<Cut.GrownKeys> findGrown(CutScope cut, long previousProgress, GrownKeySearch search) {
         return runExclusively(() -> readCut(cut, view -> search.findCandidates(getKnownCounts(view), previousProgress))
                 .flatMap(keys -> search.createResult(keys, getCounts(cut, keys))));
+    }
+
+    /** Returns true if no run has counts of the cut. */
+    boolean isInMemory(CutScope cut) {
+        return readCut(cut, view -> view.runs().isEmpty());
+    }
+
+    /** Finds the keys that have events in the tables. The runs cannot be searched by locator, so their largest count bounds the others. */
+    Cut.LocatedKeys findByLocators(CutScope cut, Locators function, List<Key> locators) {
+        return runExclusively(() -> {
+            List<Key> keys = new ArrayList<>();
+            long coldBound = readCut(cut, view -> {
+                keys.addAll(view.findTableKeys(function, locators));
+                return largeColdKeys.getBounds(view).getMaxBound();
+            });
+            long[] counts = getCounts(cut, keys);
+            return new Cut.LocatedKeys(
+                    IntStream.range(0, counts.length).mapToObj(index -> new KeyCount(keys.get(index), counts[index])).toList(),
+                    coldBound);
+        });
     }
 
     private long[] getCounts(CutScope cut, List<Key> keys) {

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.site.storage.run.MergingCursor;
 import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunCursor;
@@ -10,8 +12,11 @@ import io.edgetopk.site.storage.table.HashOrderCursor;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +66,20 @@ record CountView(
             count += table.getSealedCounts().getCount(table.getDictionary().findId(hash, key));
         }
         return count;
+    }
+
+    /** Returns the keys with one of {@code locators} that have a count in a table. */
+    Set<Key> findTableKeys(Locators function, List<Key> locators) {
+        Set<Key> locatorSet = new HashSet<>(locators);
+        Set<Key> keys = new LinkedHashSet<>();
+        for (TableCounts table : getTables()) {
+            table.getDictionary().getLocatorIndex().findIds(function, locators).intStream()
+                    .filter(id -> table.getSealedCounts().getCount(id) > 0)
+                    .mapToObj(table::getKey)
+                    .filter(key -> locatorSet.contains(function.computeLocator(key)))
+                    .forEach(keys::add);
+        }
+        return keys;
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Cut;
@@ -38,6 +39,16 @@ record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCoun
     @Override
     public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
         return reader.findLargest(scope, new KeySelection.Query(threshold, limit, maxKeyBytes));
+    }
+
+    @Override
+    public boolean findsLocators() {
+        return reader.isInMemory(scope);
+    }
+
+    @Override
+    public LocatedKeys findByLocators(Locators function, List<Key> locators) {
+        return reader.findByLocators(scope, function, locators);
     }
 
     @Override

@@ -183,6 +183,13 @@ public final class KeyArena {
             copyKey(address, output.getBytes(), targetOffset);
         }
 
+        /** Copies the next key to the start of {@code target}, and returns its length. */
+        int copyNextKey(byte[] target) {
+            long address = advance();
+            copyKey(address, target, 0);
+            return getLength(address);
+        }
+
         /** Returns the key after which {@code laterKeyCount} keys remain, and skips those before it. */
         public byte[] readKeyBefore(int laterKeyCount) {
             long address = advance();

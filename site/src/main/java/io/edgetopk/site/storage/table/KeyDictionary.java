@@ -35,6 +35,7 @@ public final class KeyDictionary {
     private final PageMemory memory;
     private final KeyHasher hasher;
     private final KeyArena arena;
+    private final LocatorIndex locatorIndex;
     private final int[] groupHashes = new int[GROUP_SIZE];
     private final long[] groupSlots = new long[GROUP_SIZE];
     private final long[] slotAddresses = new long[GROUP_SIZE];
@@ -51,6 +52,7 @@ public final class KeyDictionary {
         this.memory = memory;
         this.hasher = hasher;
         this.arena = new KeyArena(memory);
+        this.locatorIndex = new LocatorIndex(this, memory);
         this.directory = new IndexPage[] {new IndexPage(memory.allocatePage(), 0)};
         this.pageAddresses = new long[] {directory[0].address};
     }
@@ -66,6 +68,10 @@ public final class KeyDictionary {
 
     public KeyHasher getHasher() {
         return hasher;
+    }
+
+    public LocatorIndex getLocatorIndex() {
+        return locatorIndex;
     }
 
     /** Returns the id of {@code key}, or {@link #NO_ID}. */
@@ -157,6 +163,7 @@ public final class KeyDictionary {
         if (references.release()) {
             Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
             arena.free();
+            locatorIndex.clear();
             isFreed = true;
         }
     }

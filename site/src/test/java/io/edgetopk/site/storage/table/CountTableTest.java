@@ -3,6 +3,8 @@ package io.edgetopk.site.storage.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.disk.StoreDirectory;
@@ -28,6 +30,20 @@ final class CountTableTest {
     private final PageMemory memory = new PageMemory();
     private final KeyHasher hasher = new KeyHasher(1);
     private final KeyDictionary dictionary = new KeyDictionary(memory, hasher);
+
+    @Test
+    void locatorIndexFindsIdsInEveryRangeAndUnderANewFunction() {
+        List<String> names = StoreFixture.createKeys("key", 700_000);
+        KeyColumn keys = StoreFixture.createBatch(names).getKeys();
+        dictionary.resolveIds(keys, new int[keys.getSize()]);
+        int[] ids = {0, 65_535, 65_536, 589_823, 589_824, 699_999};
+        for (Locators function : List.of(Locators.createForCluster(1), Locators.createForCluster(2))) {
+            List<Key> locators = IntStream.of(ids).mapToObj(id -> function.computeLocator(Key.of(names.get(id)))).toList();
+            assertThat(dictionary.getLocatorIndex().findIds(function, locators).toIntArray()).contains(ids).hasSizeLessThan(10);
+        }
+        dictionary.release();
+        assertThat(memory.getUsedBytes()).isZero();
+    }
 
     @Test
     void idsSurviveIndexSplitsAndAllPagesAreFreed() {
