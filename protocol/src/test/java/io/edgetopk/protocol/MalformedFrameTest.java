@@ -70,7 +70,7 @@ class MalformedFrameTest {
 
         Certificate draft = empty.certificate().adopt(plan);
         MapCut cut = new MapCut(Map.of(Key.of("a"), 900L, Key.of("b"), 70L, Key.of("bc"), 5L));
-        Payload diff = new CertificateBuilder(empty)
+        Payload diff = new CertificateBuilder(empty, 1)
                 .build(List.of(encodedPlan), cut, CertificateBuilder.CutKind.NEW, 1, new KeyBudget(1000, 1000, 1000))
                 .payload();
         int rejectedCount = countRejectedMutations(diff.bytes(), bytes -> {

@@ -9,16 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * A cut over a copy of a map of counts.
  *
  * @param previous the preceding cut, or null if {@link #findGrown} cannot tell
+ * @param findsLocators false for a store that finds no key by locator
  */
-public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) implements Cut {
+public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous, boolean findsLocators) implements Cut {
     public MapCut {
         counts = new HashMap<>(counts);
+    }
+
+    public MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) {
+        this(counts, coverage, previous, true);
     }
 
     /** Creates a cut of unit weights over all time. */
@@ -39,7 +45,7 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) 
 
     /** Returns this cut as the successor of {@code cut}. */
     public MapCut follow(MapCut cut) {
-        return new MapCut(counts, coverage, new MapCut(cut.counts, cut.coverage, null));
+        return new MapCut(counts, coverage, new MapCut(cut.counts, cut.coverage, null), findsLocators);
     }
 
     @Override
@@ -87,6 +93,14 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous) 
                 keys.subList(0, keyCount),
                 keyCount < keys.size() ? keys.get(keyCount).count() : threshold,
                 true);
+    }
+
+    @Override
+    public LocatedKeys findByLocators(Locators function, List<Key> locators) {
+        Set<Key> locatorSet = Set.copyOf(locators);
+        return findsLocators
+                ? new LocatedKeys(streamAbove(0).filter(key -> locatorSet.contains(function.computeLocator(key.key()))).toList(), 0)
+                : Cut.super.findByLocators(function, locators);
     }
 
     @Override

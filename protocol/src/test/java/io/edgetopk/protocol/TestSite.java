@@ -46,6 +46,7 @@ final class TestSite implements SiteLog, JournalStore {
     long readDelayMs;
     boolean isDiskFull;
     boolean isAtTotalLimit;
+    boolean findsLocators = true;
 
     /** If set, the site keeps the logs that the catalog gives to another receiver. */
     boolean ignoresReceivers;
@@ -276,7 +277,7 @@ final class TestSite implements SiteLog, JournalStore {
                         sources.stream()
                                 .map(merged -> new Coverage.MergedLog(merged.logId, 1, merged.getWatermark()))
                                 .toList()),
-                null);
+                null, findsLocators);
     }
 
     @Override

@@ -43,6 +43,9 @@ final class KeyBounds {
     private final IdentityHashMap<BitSet, Long> holderAdjustments = new IdentityHashMap<>();
     private long dormantExcessSum;
 
+    /** The locators of tracked names. The estimate of such a locator repeats a part of its name's. */
+    private final BitSet namedLocatorIds = new BitSet();
+
     /** By key id: the offsets of the sites at which it is dormant, and the sum of their adjustments. */
     private final long[] offsetSums;
 
@@ -68,15 +71,20 @@ final class KeyBounds {
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
         }
+        for (int id = 0; sums.keys.hasLocators() && id < offsetSums.length; id++) {
+            if (sums.keys.findLocatorId(id) != KeyTable.NO_ID) {
+                namedLocatorIds.set(sums.keys.findLocatorId(id));
+            }
+        }
         dormantCandidates = findDormantCandidates(k + EXTRA_DORMANT_CANDIDATES);
     }
 
-    /** Returns the first {@code k} keys by estimate and then by key. */
+    /** Returns the first {@code k} keys by estimate and then by key, without the locators of tracked names. */
     List<Bounds> findLeaders(int k) {
-        long minEstimate = findKthLargest(k, this::getEstimate);
+        long minEstimate = findKthLargest(k, id -> namedLocatorIds.get(id) ? 0 : getEstimate(id));
         Queue<Bounds> leaders = new PriorityQueue<>(BY_ESTIMATE.reversed());
         for (int id = 0; id < offsetSums.length; id++) {
-            if (getEstimate(id) >= minEstimate && mayHaveEvents(id)) {
+            if (getEstimate(id) >= minEstimate && mayHaveEvents(id) && !namedLocatorIds.get(id)) {
                 addIfAmongFirst(leaders, k, createBounds(id), BY_ESTIMATE);
             }
         }
@@ -87,6 +95,21 @@ final class KeyBounds {
     /** Returns the k-th largest lower bound, or 0 if there are fewer keys. */
     long findKthLowerBound(int k) {
         return findKthLargest(k, sums::getLower);
+    }
+
+    /** Returns about what {@link #findKthLowerBound} would be if the sites named their keys. It is no bound. */
+    long estimateKthLowerBound(int k) {
+        return findKthLargest(k, id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? getEstimate(id) : sums.getLower(id));
+    }
+
+    /** Returns true if a part of the key's estimate may be in the entries of a locator. */
+    boolean hasUnnamedCount(Key key) {
+        return sums.keys.hasLocators() && sums.keys.findId(key) != KeyTable.NO_ID && hasUnnamedCount(sums.keys.findId(key));
+    }
+
+    private boolean hasUnnamedCount(int id) {
+        int locatorId = sums.keys.isUsed(id) && sums.keys.getKey(id).isLocator() ? id : sums.keys.findLocatorId(id);
+        return locatorId != KeyTable.NO_ID && sums.getEstimate(locatorId) > 0;
     }
 
     /** Returns the keys whose upper bound reaches {@code minUpper}, or whose estimate exceeds {@code maxOmittedEstimate}. */

@@ -114,10 +114,29 @@ public final class Verifier {
         untracked = new Position(untracked.count() + certificate.getBorder(), isLaterTieKey ? tieKey : untracked.key());
     }
 
-    /** Checks that {@code ranked}, the first k of {@code keys} by estimate, are in order and precede all others. */
+    /**
+     * Checks that {@code ranked}, the first k of {@code keys} by estimate, are in order and precede all others.
+     *
+     * <p>While ranked keys lack names, their lower bounds exclude nothing, and a round would ask for every key. So it first tests
+     * what their names would leave unproved. That test is weaker, so only its failure is a result.
+     */
     private VerificationResult verifyOrder(KeyBounds keys, List<Bounds> ranked, int k, boolean requireExactCounts) {
+        if (ranked.size() == k && ranked.stream().anyMatch(bounds -> keys.hasUnnamedCount(bounds.key()))) {
+            Bounds last = ranked.get(k - 1);
+            long unnamedCount = keys.hasUnnamedCount(last.key()) ? last.estimate() - last.lower() : 0;
+            VerificationResult result =
+                    compareKeys(keys, ranked, k, requireExactCounts, keys.estimateKthLowerBound(k), unnamedCount);
+            if (!result.isProved()) {
+                return result;
+            }
+        }
         // At least k keys reach the k-th largest lower bound, so a key that stays below it is not ranked.
-        long threshold = keys.findKthLowerBound(k);
+        return compareKeys(keys, ranked, k, requireExactCounts, keys.findKthLowerBound(k), 0);
+    }
+
+    /** Omits the later keys whose upper bounds are below {@code threshold}, and gives the k-th key {@code assumedLead} over the others. */
+    private VerificationResult compareKeys(
+            KeyBounds keys, List<Bounds> ranked, int k, boolean requireExactCounts, long threshold, long assumedLead) {
         Set<Key> rankedKeys = ranked.stream().map(Bounds::key).collect(Collectors.toSet());
         List<Bounds> candidates = new ArrayList<>(ranked);
         // Each key below rank k is compared with the k-th only, so their ties, which can be many, stay unordered.
@@ -132,7 +151,7 @@ public final class Verifier {
             // If the k-th estimate is that of a dormant key, its lower bound of 0 precedes no candidate.
             if (index > 0 && (index < k || bounds.upper() >= threshold)) {
                 Bounds predecessor = candidates.get(Math.min(index, k) - 1);
-                if (!isOrderProved(predecessor, bounds)) {
+                if (!isOrderProved(predecessor, bounds, index < k ? 0 : assumedLead)) {
                     unproved.add(predecessor.key());
                     unproved.add(bounds.key());
                 }
@@ -163,7 +182,7 @@ public final class Verifier {
         int prefixLength = rankCount;
         for (int index = rankCount - 1; index >= 0; index--) {
             Bounds bounds = candidates.get(index);
-            if (index + 1 < rankCount && !isOrderProved(bounds, candidates.get(index + 1))) {
+            if (index + 1 < rankCount && !isOrderProved(bounds, candidates.get(index + 1), 0)) {
                 Bounds next = candidates.get(index + 1);
                 unorderedLimit = new Position(next.upper(), next.key()).chooseBetter(unorderedLimit);
             }
@@ -185,8 +204,8 @@ public final class Verifier {
         return untracked.isPrecededBy(count, bounds.key());
     }
 
-    private boolean isOrderProved(Bounds first, Bounds second) {
-        long lead = first.lower() - second.upper() + sums.getExtraLead(first.key(), second.key());
+    private boolean isOrderProved(Bounds first, Bounds second, long assumedLead) {
+        long lead = first.lower() + assumedLead - second.upper() + sums.getExtraLead(first.key(), second.key());
         return lead > 0 || (lead == 0 && first.key().compareTo(second.key()) < 0);
     }
 

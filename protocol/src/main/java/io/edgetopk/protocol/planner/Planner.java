@@ -83,6 +83,7 @@ public final class Planner {
     private Targets targets = Targets.NONE;
     private final ExpirySchedule expiries = new ExpirySchedule();
     private State state = State.MONITORING;
+    private Map<Key, Trend> latestTrends = Map.of();
 
     /** Null unless the latest update has found the order proved and has kept the targets. */
     private @Nullable Outlook unchangedOutlook;
@@ -112,6 +113,7 @@ public final class Planner {
         previousCounts = input.getReachableCounts();
         WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
+        latestTrends = trends;
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasMonitoring = state == State.MONITORING;
         boolean resolving = !input.reachableResult().isProved();
@@ -186,6 +188,16 @@ public final class Planner {
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
         }
         return targets;
+    }
+
+    /** Changes the targets as the sites have changed their rules, and returns them. */
+    Targets replaceWatchedKeys(Set<Key> removed, Map<Key, Target> added) {
+        targets = targets.replaceKeys(removed, added);
+        return targets;
+    }
+
+    Map<Key, Trend> getTrends() {
+        return latestTrends;
     }
 
     /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */

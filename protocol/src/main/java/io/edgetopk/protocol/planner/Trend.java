@@ -66,6 +66,21 @@ final class Trend {
         this.key = key;
     }
 
+    /** Adds the sums over the entries of this name's locator. The part {@code share} of their counts is at sites that lack the name. */
+    void addLocator(Trend locator, double share, int siteCount) {
+        estimate += share * locator.estimate;
+        entryUpper += share * locator.entryUpper;
+        growth += share * locator.growth;
+        variance += share * locator.variance;
+        expiry += share * locator.expiry;
+        deviationSum += share * locator.deviationSum;
+        trackingSiteCount = Math.min(siteCount, trackingSiteCount + locator.trackingSiteCount);
+        untracked += locator.untracked;
+        untrackedVelocity += locator.untrackedVelocity;
+        unwatchedSlack += locator.unwatchedSlack;
+        lostUpper += locator.lostUpper;
+    }
+
     /** Returns true if the sites keep the key's total exact without a rule. */
     boolean isExactUnwatched() {
         return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets && siteHeadroom <= Math.max(0, headroom);

@@ -59,6 +59,7 @@ final class TrendTracker {
                 trendsById[id] = trend;
             }
         }
+        Map<Trend, Trend> locatorTrends = findLocatorTrends(input.keys(), trendsById);
         double progressPerTick = 0;
         double borderVelocity = 0;
         double lostBorderSum = 0;
@@ -75,6 +76,7 @@ final class TrendTracker {
                 lostBorderSum += (double) certificate.getBorder();
             }
         }
+        addLocators(input, locatorTrends, siteCount);
         if (progressPerTick > 0 && input.nowMs() - MIN_SAMPLE_INTERVAL_MS >= sampledAtMs) {
             sampleVolatility(input.reachableResult(), trends, progressPerTick, siteCount == sampledSiteCount);
             sampledAtMs = input.nowMs();
@@ -90,7 +92,7 @@ final class TrendTracker {
             trend.isInactive = allowsDormancy && trend.growth * minDormantTicks <= Math.max(0, trend.headroom);
             trend.untracked = Math.max(0, trend.untracked + borderSum);
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
-            trend.lostUpper += lostBorderSum;
+            trend.lostUpper = Math.max(trend.lostLower, trend.lostUpper + lostBorderSum);
             trend.unwatchedSlack = allowsDormancy && trend.growth == 0 ? 0 : trend.unwatchedSlack;
             trend.isShared = input.sharedKeys().contains(trend.key);
             History history = histories.get(trend.key);
@@ -108,6 +110,34 @@ final class TrendTracker {
             }
         }
         return trends;
+    }
+
+    /** Returns the trend of the locator of each name in {@code trendsById} that has one, and adds those to the array. */
+    private static Map<Trend, Trend> findLocatorTrends(KeyTable keys, Trend[] trendsById) {
+        Map<Trend, Trend> locatorTrends = new HashMap<>();
+        for (int id = 0; id < trendsById.length; id++) {
+            int locatorId = trendsById[id] == null ? KeyTable.NO_ID : keys.findLocatorId(id);
+            if (locatorId != KeyTable.NO_ID) {
+                if (trendsById[locatorId] == null) {
+                    trendsById[locatorId] = new Trend(trendsById[id].key);
+                }
+                locatorTrends.put(trendsById[id], trendsById[locatorId]);
+            }
+        }
+        return locatorTrends;
+    }
+
+    /** A locator's entries count for a name only at the sites that lack its own. The verifier's estimate shows which part that is. */
+    private static void addLocators(PlannerInput input, Map<Trend, Trend> locatorTrends, int siteCount) {
+        Map<Key, Long> estimates = new HashMap<>();
+        if (!locatorTrends.isEmpty()) {
+            input.reachableResult().candidates().forEach(bounds -> estimates.put(bounds.key(), bounds.estimate() - bounds.dormantTotal()));
+        }
+        locatorTrends.forEach((trend, locator) -> {
+            Long estimate = estimates.get(trend.key);
+            double share = estimate == null || locator.estimate == 0 ? 1 : (estimate - trend.estimate) / locator.estimate;
+            trend.addLocator(locator, Math.max(0, Math.min(1, share)), siteCount);
+        });
     }
 
     /** Leaves the offsets out. They can lift the k-th estimate above every count, and new offsets would then get above rank k too. */

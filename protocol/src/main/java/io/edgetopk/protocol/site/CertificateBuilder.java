@@ -17,6 +17,7 @@ import io.edgetopk.protocol.codec.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -61,6 +62,7 @@ public final class CertificateBuilder {
     private final LoadMeter loadMeter = new LoadMeter();
     private final LargeKeyFinder finder = new LargeKeyFinder();
     private final DormancyPolicy dormancy = new DormancyPolicy();
+    private final LocatorPolicy locators;
     private SiteCertificate latest;
 
     /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
@@ -69,9 +71,12 @@ public final class CertificateBuilder {
     private double untrackedGrowth;
 
     private boolean hasDeferredKeys;
+    private boolean hasWaitingNames;
 
-    public CertificateBuilder(SiteCertificate base) {
+    /** {@code clusterId} is the secret of the {@link io.edgetopk.protocol.Locators locators}. */
+    public CertificateBuilder(SiteCertificate base, long clusterId) {
         latest = base;
+        locators = new LocatorPolicy(clusterId);
     }
 
     /** Returns true if the site must keep its cut once it has adopted the encoded {@code pendingPlans}. */
@@ -92,7 +97,7 @@ public final class CertificateBuilder {
      */
     public Result build(List<Payload> plans, Cut cut, CutKind kind, double elapsedTicks, KeyBudget budget) {
         Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
-        Coverage coverage = cut.getCoverage();
+        Coverage coverage = cut.getCoverage().withFindsLocators(cut.findsLocators());
         long progressPerTick = kind == CutKind.NEW
                 ? loadMeter.update(
                         base.progressPerTick(),
@@ -102,6 +107,8 @@ public final class CertificateBuilder {
         Certificate draft = base.advanceTo(coverage, progressPerTick);
 
         hasDeferredKeys = false;
+        hasWaitingNames = false;
+        locators.startReport(draft, kind == CutKind.NEW);
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
                 : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, budget);
@@ -114,15 +121,16 @@ public final class CertificateBuilder {
                 && isBelowCapacity
                 && !diff.addedKeys().isEmpty()
                 && !hasDeferredKeys;
-        return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys);
+        return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys || hasWaitingNames);
     }
 
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
-        EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, budget, dormancy.getReservedUnits());
+        EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, locators, budget, dormancy.getReservedUnits());
         dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
         hasDeferredKeys = selection.hasDeferredKeys;
+        hasWaitingNames = selection.hasWaitingNames;
         long[] counts = selection.counts;
         BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
         List<Integer> evicted = new ArrayList<>();
@@ -146,14 +154,14 @@ public final class CertificateBuilder {
         long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         List<AddedKey> addedKeys = new ArrayList<>();
         int reactivationCount = 0;
-        for (KeyCount added : selection.addedKeys) {
+        for (KeyCount added : sortForCoding(selection.addedKeys)) {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
                 reactivations.add(new IndexedCount(counts.length + addedKeys.size(), offset));
                 reactivationCount++;
             }
             boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
-            addedKeys.add(new AddedKey(added.key(), added.count(), rising));
+            addedKeys.add(new AddedKey(added.key(), added.count(), rising, selection.watchedNames.contains(added.key())));
         }
         dormancy.recordAddedKeys(reactivationCount, addedKeys.size() - reactivationCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
@@ -171,6 +179,15 @@ public final class CertificateBuilder {
                 addedKeys,
                 deactivations,
                 reactivations);
+    }
+
+    /** Counts are coded as differences, and ascending locators as gaps. Names of one count keep their order. */
+    private static List<KeyCount> sortForCoding(List<KeyCount> keys) {
+        return keys.stream()
+                .sorted(Comparator.comparingLong(KeyCount::count)
+                        .reversed()
+                        .thenComparingLong(key -> key.key().isLocator() ? Integer.toUnsignedLong(key.key().getLocatorValue()) : -1))
+                .toList();
     }
 
     private long computeMinRisingCount(Certificate draft) {

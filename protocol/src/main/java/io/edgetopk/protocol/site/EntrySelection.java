@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
@@ -11,13 +12,19 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which keys a site tracks at a cut: the watch list, the dormant keys that have grown, and then the largest keys above
  * the border, for as long as the capacity and the link's byte budget last. The backlog covers whatever is omitted.
+ *
+ * <p>A key above the border has an entry by name or by locator. A locator's count is fixed last, as that of the largest name under it
+ * that has been left without an entry or an offset.
  */
 final class EntrySelection {
     /** What an added key takes in a report apart from its bytes. */
@@ -38,7 +45,7 @@ final class EntrySelection {
     /** Keys become dormant down to this fraction of the threshold, so that all sites take the same keys together. */
     private static final double DORMANCY_TARGET_FRACTION = 0.875;
 
-    /** The exact count of each of the draft's entries. */
+    /** The exact count of each of the draft's entries. That of a locator is the least bound that the site knows. */
     final long[] counts;
 
     /** The indexes of the draft's entries that stay, and of those that become dormant. */
@@ -46,6 +53,12 @@ final class EntrySelection {
 
     final BitSet deactivated = new BitSet();
     final List<KeyCount> addedKeys = new ArrayList<>();
+
+    /** The added names that take over from a watched locator. */
+    final Set<Key> watchedNames = new HashSet<>();
+
+    /** True if the byte budget has left out a name that a rule requests. */
+    boolean hasWaitingNames;
     long raisedBorder;
 
     @Nullable
@@ -59,6 +72,12 @@ final class EntrySelection {
 
     private final Certificate draft;
     private final DormantOffsets offsets;
+    private final LocatorPolicy policy;
+    private final Locators function;
+    private final LocatedNames located;
+    private final Map<Key, Integer> indexes;
+    private final Set<Key> addedKeySet = new HashSet<>();
+    private final BitSet locatorIndexes = new BitSet();
     private final double minRetainedCount;
     private final long minBytesForDeferrableKey;
     private int remainingCapacity;
@@ -76,6 +95,7 @@ final class EntrySelection {
             DormantOffsets offsets,
             Cut cut,
             LargeKeyFinder finder,
+            LocatorPolicy policy,
             KeyBudget budget,
             int reservedUnits) {
         long byteBudget = budget.reportBytes();
@@ -84,7 +104,15 @@ final class EntrySelection {
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
                 (draft.getPlannedBorder() - draft.getBorderNoise()));
-        counts = cut.getCounts(draft.getKeys());
+        this.policy = policy;
+        function = policy.createFunction(draft);
+        List<Key> keys = draft.getKeys();
+        indexes = new HashMap<>(2 * keys.size());
+        for (Key key : keys) {
+            locatorIndexes.set(indexes.size(), key.isLocator());
+            indexes.put(key, indexes.size());
+        }
+        counts = readNamedCounts(cut);
         remainingCapacity = draft.limits().capacity();
         remainingBytes = byteBudget;
         retainRequiredEntries();
@@ -92,9 +120,25 @@ final class EntrySelection {
         int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
+        located = new LocatedNames(
+                function, locatorIndexes.stream().mapToObj(keys::get).toList(), cut, found.largest(), offsets);
+        addRequestedNames();
         reactivateKeys(found.exceedingKeys());
         selectLargestKeys(found.largest());
         retainKeysNearBorder();
+        addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes(draft)));
+        locatorIndexes.stream().forEach(this::completeLocator);
+    }
+
+    private long[] readNamedCounts(Cut cut) {
+        long[] namedCounts = cut.getCounts(
+                draft.getKeys().stream().filter(key -> !key.isLocator()).toList());
+        long[] allCounts = new long[indexes.size()];
+        for (int position = 0, index = -1; position < namedCounts.length; position++) {
+            index = locatorIndexes.nextClearBit(index + 1);
+            allCounts[index] = namedCounts[position];
+        }
+        return allCounts;
     }
 
     /** A dormant key that a plan has named gets its entry even if a later plan has released it. */
@@ -120,7 +164,7 @@ final class EntrySelection {
                 index = retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isInactive(entry, counts[index]);
-            if (entry.isReported() && (isSurplus || entry.getRule().isDormant())) {
+            if (entry.isReported() && !locatorIndexes.get(index) && (isSurplus || entry.getRule().isDormant())) {
                 deactivated.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }
@@ -140,25 +184,101 @@ final class EntrySelection {
         }
     }
 
+    /** Takes the largest names first, so that those that collide with them come last. */
+    private void addRequestedNames() {
+        List<KeyCount> names = locatorIndexes.stream()
+                .filter(index -> draft.entries().get(index).getRule().requestsNames())
+                .mapToObj(index -> located.getNames(draft.getKeys().get(index)))
+                .flatMap(List::stream)
+                .sorted(KeyCount.RANKING_ORDER)
+                .toList();
+        for (KeyCount name : names) {
+            Integer index = indexes.get(name.key());
+            if (index != null) {
+                tryRetain(index);
+            } else if (!tryAddWatched(name) && !(remainingCapacity == 0 && tryReplaceLocator(name))) {
+                hasWaitingNames |= remainingBytes <= 0;
+            }
+        }
+    }
+
+    /** Names the keys of the locators that {@link LocatorPolicy#prefersName}, while more than {@code minBytes} remain. */
+    private void addUnrequestedNames(long minBytes) {
+        for (int index = locatorIndexes.nextSetBit(0);
+                index >= 0 && remainingBytes > minBytes;
+                index = locatorIndexes.nextSetBit(index + 1)) {
+            Entry entry = draft.entries().get(index);
+            KeyCount name = retained.get(index) ? findLargestUnstated(entry.key()) : null;
+            if (name != null && !indexes.containsKey(name.key()) && policy.prefersName(draft, entry)) {
+                var unused = entry.isWatched() ? tryAddWatched(name) : tryReplaceLocator(name) || tryAdd(name);
+            }
+        }
+    }
+
+    private boolean tryAddWatched(KeyCount name) {
+        return tryAdd(name) && watchedNames.add(name.key());
+    }
+
+    /** Gives {@code name} the capacity of its locator's entry, if the border covers the other names under that. */
+    private boolean tryReplaceLocator(KeyCount name) {
+        Key locator = function.computeLocator(name.key());
+        int index = Objects.requireNonNull(indexes.get(locator));
+        boolean isNeeded = located.getNames(locator).stream()
+                .anyMatch(other -> other.count() > draft.getPlannedBorder() && !other.equals(name) && !isStated(other.key()));
+        if (isNeeded || !retained.get(index)) {
+            return false;
+        }
+        release(index);
+        if (draft.entries().get(index).isWatched() ? tryAddWatched(name) : tryAdd(name)) {
+            return true;
+        }
+        retain(index);
+        return false;
+    }
+
+    /** Drops a bound that is no better than the border if the site cannot improve it, because a locator wins the ties that a border can lose. */
+    private void completeLocator(int index) {
+        KeyCount name = findLargestUnstated(draft.getKeys().get(index));
+        long knownCount = name == null ? 0 : name.count();
+        counts[index] = Math.max(knownCount, located.getMaxUnknownCount());
+        long border = draft.getPlannedBorder();
+        if (retained.get(index) && !draft.coverage().findsLocators() && knownCount <= border && counts[index] >= border) {
+            release(index);
+        }
+    }
+
+    private @Nullable KeyCount findLargestUnstated(Key locator) {
+        for (KeyCount name : located.getNames(locator)) {
+            if (!isStated(name.key())) {
+                return name;
+            }
+        }
+        return null;
+    }
+
+    /** Returns true if {@code key} has an entry in the next certificate, or becomes dormant. */
+    private boolean isStated(Key key) {
+        Integer index = indexes.get(key);
+        return index == null ? addedKeySet.contains(key) : retained.get(index) || deactivated.get(index);
+    }
+
     private void selectLargestKeys(LargestKeys largest) {
-        Map<Key, Integer> indexes = new HashMap<>(2 * counts.length);
-        draft.getKeys().forEach(key -> indexes.put(key, indexes.size()));
         List<KeyCount> keys = new ArrayList<>(largest.keys());
         if (!largest.tiesInKeyOrder()) {
             // The order of ties is arbitrary, and one that displaced a tracked key would be sent for nothing.
             keys.sort(Comparator.comparingLong(KeyCount::count)
                     .reversed()
-                    .thenComparing(key -> !indexes.containsKey(key.key())));
+                    .thenComparing(key -> findEntryIndex(key.key()) == null));
         }
         // The store's bound on the omitted counts can exceed the total.
         long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
+        Set<Key> usedLocators = new HashSet<>();
         for (KeyCount key : keys) {
-            Integer index = indexes.get(key.key());
-            boolean isDeferred = index == null && isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey;
-            if (key.count() <= draft.getPlannedBorder()
-                    || isDeferred
-                    || !(index == null ? tryAdd(key) : tryRetain(index))) {
+            boolean isDeferred = isDeferrable(key)
+                    && remainingBytes <= minBytesForDeferrableKey
+                    && findEntryIndex(key.key()) == null;
+            if (key.count() <= draft.getPlannedBorder() || isDeferred || !tryTrack(key, usedLocators)) {
                 omittedCount = key.count();
                 hasDeferredKeys = isDeferred && dormantExcess == 0;
                 break;
@@ -171,13 +291,39 @@ final class EntrySelection {
         }
     }
 
+    /** Returns the index of the draft's entry for {@code name}, or else for its locator. */
+    private @Nullable Integer findEntryIndex(Key name) {
+        Integer index = indexes.get(name);
+        return index != null || locatorIndexes.isEmpty() ? index : indexes.get(function.computeLocator(name));
+    }
+
+    /**
+     * Gives an entry to a key above the border. The keys come by descending count, so a new locator's count bounds the later
+     * names under it. Those are named, so that each entry stands for one large key. {@code usedLocators} have theirs already.
+     */
+    private boolean tryTrack(KeyCount key, Set<Key> usedLocators) {
+        Integer index = findEntryIndex(key.key());
+        if (addedKeySet.contains(key.key())) {
+            return true;
+        } else if (index != null) {
+            return !locatorIndexes.get(index) || usedLocators.add(draft.getKeys().get(index)) ? tryRetain(index) : tryAdd(key);
+        }
+        Key locator = policy.usesLocators(draft) && function.shortensName(key.key()) ? function.computeLocator(key.key()) : null;
+        return tryAdd(locator != null && usedLocators.add(locator) ? new KeyCount(locator, key.count()) : key);
+    }
+
     /** The border covers the remaining entries, so each of them may stay or go. */
     private void retainKeysNearBorder() {
         for (int index = retained.nextClearBit(0); index < counts.length; index = retained.nextClearBit(index + 1)) {
-            if (isNearBorder(index)) {
+            if (locatorIndexes.get(index) ? isLocatorNearBorder(index) : isNearBorder(index)) {
                 tryRetain(index);
             }
         }
+    }
+
+    private boolean isLocatorNearBorder(int index) {
+        KeyCount name = findLargestUnstated(draft.getKeys().get(index));
+        return name != null && name.count() > minRetainedCount && policy.usesLocators(draft);
     }
 
     private boolean isDeferrable(KeyCount key) {
@@ -194,6 +340,7 @@ final class EntrySelection {
         }
         remainingCapacity -= Limits.getCapacityUnits(key.key());
         remainingBytes -= key.key().getLength() + BYTES_PER_ADDED_COUNT;
+        addedKeySet.add(key.key());
         return addedKeys.add(key);
     }
 
@@ -205,6 +352,11 @@ final class EntrySelection {
             retain(index);
         }
         return retained.get(index) || deactivated.get(index);
+    }
+
+    private void release(int index) {
+        retained.clear(index);
+        remainingCapacity += Limits.getCapacityUnits(draft.getKeys().get(index));
     }
 
     private void retain(int index) {

@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.site.Cut.GrownKeys;
@@ -60,7 +61,7 @@ final class LargeKeyFinder {
     /**
      * Returns the keys of {@code cut} above the planned border of {@code draft}.
      *
-     * @param entryCounts the count of each of the draft's entries
+     * @param entryCounts the count of each of the draft's entries that has a name
      * @param maxNewKeys with {@code maxNewBytes}, how many keys without an entry are of use
      */
     Result find(
@@ -68,7 +69,11 @@ final class LargeKeyFinder {
         long border = draft.getPlannedBorder();
         List<Key> entryKeys = draft.getKeys();
         int limit = entryKeys.size() + maxNewKeys;
-        long maxBytes = entryKeys.stream().mapToLong(Key::getLength).sum() + maxNewBytes;
+        long maxBytes = entryKeys.stream()
+                        .mapToLong(key -> key.isLocator() ? Locators.MAX_NAME_LENGTH : key.getLength())
+                        .sum()
+                + maxNewBytes
+                + (draft.limits().allowsLocators() ? (long) maxNewKeys * Locators.MAX_NAME_LENGTH : 0);
         if (offsets.getKeyCount() == 0) {
             clear();
             return new Result(cut.findLargest(border, limit, maxBytes), List.of(), 0);
@@ -83,8 +88,10 @@ final class LargeKeyFinder {
         // A key that was reactivated since the query may not have grown.
         Set<Key> entryKeySet = new HashSet<>(entryKeys);
         for (int index = 0; index < entryCounts.length; index++) {
-            exceedingKeys.remove(entryKeys.get(index));
-            putLargeKey(new KeyCount(entryKeys.get(index), entryCounts[index]));
+            if (!entryKeys.get(index).isLocator()) {
+                exceedingKeys.remove(entryKeys.get(index));
+                putLargeKey(new KeyCount(entryKeys.get(index), entryCounts[index]));
+            }
         }
         return new Result(
                 takeLargest(border, offsets, entryKeySet, limit, maxBytes),

@@ -72,6 +72,7 @@ final class RankingReporter {
     RankingReporter(
             int index,
             RankingCatalog.Entry ranking,
+            long clusterId,
             StreamStart start,
             RankingStream stream,
             LinkScheduler<?> scheduler,
@@ -85,7 +86,7 @@ final class RankingReporter {
         this.listener = listener;
         this.ranking = ranking;
         minWindowStartMs = start.minWindowStartMs();
-        builder = new CertificateBuilder(stream.certificates.getLatest());
+        builder = new CertificateBuilder(stream.certificates.getLatest(), clusterId);
     }
 
     void handleTick(Tick tick) {

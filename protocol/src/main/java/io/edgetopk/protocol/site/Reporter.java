@@ -57,6 +57,7 @@ final class Reporter {
 
     private final InputProgress input;
     private final LeaderClock clock;
+    private final long clusterId;
     private final long sessionNumber;
     private final LinkScheduler<ReportPart> scheduler;
     private final KeyNames names = new KeyNames(UnaryOperator.identity());
@@ -75,6 +76,7 @@ final class Reporter {
     Reporter(SiteSettings settings, Resume resume, EventClock eventClock, InputProgress input, long nowMs) {
         this.input = input;
         clock = new LeaderClock(resume.schedule(), eventClock, nowMs);
+        clusterId = resume.clusterId();
         sessionNumber = resume.sessionNumber();
         scheduler = new LinkScheduler<>(settings.linkBytesPerSecond());
         sender = new ReportSender(sessionNumber, resume.schedule().leaderTimeMs(), scheduler, names);
@@ -88,7 +90,7 @@ final class Reporter {
     void addRanking(RankingCatalog.Entry entry, StreamStart start, RankingStream stream) {
         rankings.put(
                 nextIndex,
-                new RankingReporter(nextIndex, entry, start, stream, scheduler, input, this::handleCertificate));
+                new RankingReporter(nextIndex, entry, clusterId, start, stream, scheduler, input, this::handleCertificate));
         nextIndex++;
     }
 

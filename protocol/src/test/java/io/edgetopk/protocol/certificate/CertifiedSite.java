@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -33,6 +34,9 @@ final class CertifiedSite {
         RESTARTING_WINDOW
     }
 
+    /** So narrow that most keys collide. */
+    static final Locators LOCATORS = new Locators(1, 2);
+
     private static final int PANES_PER_WINDOW = 4;
     private static final long STEP_MS = 2000;
 
@@ -49,6 +53,7 @@ final class CertifiedSite {
     private CertificateBuilder builder;
     private SiteCertificate latest;
     private boolean startsStream;
+    private boolean findsLocators;
     private DiffCodec.Step lastStep;
 
     CertifiedSite(String id, List<Key> keys, Kind kind, DormantKeys dormantKeys) {
@@ -79,7 +84,7 @@ final class CertifiedSite {
     }
 
     void startSession() {
-        builder = new CertificateBuilder(latest);
+        builder = new CertificateBuilder(latest, 1);
     }
 
     /** Adds a pane, in which each key has events with probability {@code activeShare}. */
@@ -104,13 +109,19 @@ final class CertifiedSite {
 
     /** Returns a valid plan with no regard to the true order, so that predecessors may even form cycles. */
     Plan createRandomPlan(Random random) {
-        List<Key> newKeys = keys.stream().filter(key -> random.nextInt(3) > 0).toList();
+        boolean allowsLocators = random.nextBoolean();
+        findsLocators = random.nextInt(4) > 0;
+        List<Key> newKeys = keys.stream()
+                .filter(key -> random.nextInt(3) > 0)
+                .map(key -> allowsLocators && random.nextInt(4) == 0 ? LOCATORS.computeLocator(key) : key)
+                .distinct()
+                .toList();
         List<Plan.Assignment> assignments = new ArrayList<>();
         int unwatchedPercent = random.nextInt(3) * 50;
         for (int reference = -newKeys.size(); reference < 0; reference++) {
             int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
-            Rule watch = new Rule(guard, predecessor, predecessor == 0 ? 0 : random.nextInt(4));
+            Rule watch = new Rule(guard, predecessor, random.nextInt(predecessor == 0 ? 2 : 4));
             Rule release = random.nextBoolean() ? Rule.createDormant(0.125 * random.nextInt(2)) : Rule.LOCAL;
 
             assignments.add(new Plan.Assignment(reference, random.nextInt(100) < unwatchedPercent ? release : watch));
@@ -122,7 +133,7 @@ final class CertifiedSite {
                 false,
                 random.nextInt(4),
                 kind == Kind.WEIGHTED_WINDOW ? random.nextInt(5) : 0);
-        return new Plan(false, limits, newKeys, assignments);
+        return new Plan(false, limits.withLocators(LOCATORS.getBitCount(), allowsLocators), newKeys, assignments);
     }
 
     /** Seals a cut and reports it. Returns the encoded diff. */
@@ -135,8 +146,8 @@ final class CertifiedSite {
                     .isEqualTo(plan);
             draft = draft.adopt(plan);
         }
-        cut = new MapCut(counts, createCoverage(), null).follow(cut);
-        CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage()) ? CutKind.SAME : CutKind.NEW;
+        cut = new MapCut(counts, createCoverage(), null, findsLocators).follow(cut);
+        CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage().withFindsLocators(false)) ? CutKind.SAME : CutKind.NEW;
         CertificateBuilder.Result result = builder.build(
                 encodedPlans,
                 cut,
@@ -196,16 +207,16 @@ final class CertifiedSite {
                 assertThat(entryKeys).doesNotContain(key);
                 assertThat(cut.getCount(key))
                         .isLessThanOrEqualTo(offset + certificate.backlog().dormantExcess());
-            } else if (!entryKeys.contains(key)) {
+            } else if (!entryKeys.contains(key) && !entryKeys.contains(LOCATORS.computeLocator(key))) {
                 boolean winsTie = tieKey != null && key.compareTo(tieKey) < 0;
                 assertThat(cut.getCount(key)).isLessThanOrEqualTo(certificate.getBorder() - (winsTie ? 1 : 0));
             }
         }
         for (Entry entry : certificate.entries()) {
-            assertThat(cut.getCount(entry.key()))
+            assertThat(getCount(entry))
                     .isBetween(certificate.getLowerBound(entry), certificate.getUpperBound(entry));
             int index = certificate.findIndex(entry.predecessor());
-            if (index >= 0) {
+            if (index >= 0 && !certificate.getKeys().get(index).isLocator()) {
                 Entry predecessor = certificate.entries().get(index);
                 assertThat(getResidual(entry) - getResidual(predecessor))
                         .isLessThanOrEqualTo(certificate.getSlack(predecessor, entry));
@@ -214,6 +225,16 @@ final class CertifiedSite {
     }
 
     private long getResidual(Entry entry) {
-        return cut.getCount(entry.key()) - getCertificate().getEstimate(entry);
+        return getCount(entry) - getCertificate().getEstimate(entry);
+    }
+
+    /** That of a locator is the count of the largest name under it with neither an entry nor an offset. */
+    private long getCount(Entry entry) {
+        return !entry.key().isLocator() ? cut.getCount(entry.key()) : keys.stream()
+                .filter(key -> LOCATORS.computeLocator(key).equals(entry.key()))
+                .filter(key -> !getCertificate().getKeys().contains(key) && latest.offsets().find(key) == DormantOffsets.NONE)
+                .mapToLong(cut::getCount)
+                .max()
+                .orElse(0);
     }
 }

@@ -79,7 +79,7 @@ class TotalLimitTest {
         SiteCertificate empty = SiteCertificate.EMPTY;
         Plan plan = new Plan(true, new Limits(0, 10, false), List.of(), List.of());
         MapCut cut = new MapCut(Map.of(FIRST, firstCount, SECOND, secondCount), coverage, null);
-        Payload diff = new CertificateBuilder(empty)
+        Payload diff = new CertificateBuilder(empty, 1)
                 .build(
                         List.of(PlanCodec.encode(plan)),
                         cut,

@@ -42,7 +42,7 @@ class VerifierPropertiesTest {
         double activeShare = random.nextBoolean() ? 1 : 0.3;
         DormantKeys dormantKeys = new DormantKeys();
         List<CertifiedSite> sites = createSites(siteCount, keyCount, kind, dormantKeys);
-        Verifier reused = new Verifier(dormantKeys, Locators.createForCluster(1));
+        Verifier reused = new Verifier(dormantKeys, CertifiedSite.LOCATORS);
         for (int step = 0; step < STEP_COUNT; step++) {
             dormantKeys.trimSiteOffsets(random.nextInt(60));
             for (CertifiedSite site : sites) {
@@ -210,7 +210,7 @@ class VerifierPropertiesTest {
     }
 
     private static VerificationResult verifyAndCheck(List<CertifiedSite> sites, DormantKeys dormantKeys, int k) {
-        Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
+        Verifier verifier = new Verifier(dormantKeys, CertifiedSite.LOCATORS);
         verifier.replaceAll(getCertificates(sites));
         VerificationResult result = verifier.verify(k, false);
         List<MapCut> cuts = sites.stream().map(CertifiedSite::getCut).toList();

@@ -170,7 +170,7 @@ class PlannerTest {
                 nowMs));
         boolean isChanged = !decision.targets().equals(targets);
         targets = decision.targets();
-        PlanBuilder builder = new PlanBuilder(targets);
+        PlanBuilder builder = new PlanBuilder(targets, Locators.createForCluster(1));
         for (Site site : sites) {
             if (decision.urgent()
                     ? decision.unprovedKeys().isEmpty()
@@ -198,7 +198,7 @@ class PlannerTest {
     private static final class Site {
         final String id;
         final Map<Key, Long> counts = new HashMap<>();
-        final CertificateBuilder builder = new CertificateBuilder(SiteCertificate.EMPTY);
+        final CertificateBuilder builder = new CertificateBuilder(SiteCertificate.EMPTY, 1);
         final List<Payload> plans = new ArrayList<>();
         Certificate certificate = Certificate.EMPTY;
         int planCount;

@@ -21,7 +21,7 @@ class CertificateJournalTest implements JournalStore {
     private SiteCertificate latest = new SiteCertificate(
             Certificate.EMPTY.adopt(new Plan(false, new Limits(0, 1000, false, 8, 0), List.of(), List.of())),
             DormantOffsets.EMPTY);
-    private final CertificateBuilder builder = new CertificateBuilder(latest);
+    private final CertificateBuilder builder = new CertificateBuilder(latest, 1);
     private long sequence;
     private int replacementCount;
 

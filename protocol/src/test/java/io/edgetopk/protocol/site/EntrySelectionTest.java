@@ -76,7 +76,7 @@ class EntrySelectionTest {
                 draft,
                 DormantOffsets.EMPTY,
                 cut,
-                new LargeKeyFinder(),
+                new LargeKeyFinder(), new LocatorPolicy(1),
                 new CertificateBuilder.KeyBudget(BYTE_BUDGET, deferrableBytes, BYTE_BUDGET),
                 0);
     }

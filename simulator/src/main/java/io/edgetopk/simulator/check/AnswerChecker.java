@@ -117,6 +117,10 @@ public final class AnswerChecker {
         return checkers.values().stream().anyMatch(RankingInvariants::hasHadDormantKeys);
     }
 
+    public boolean hasHadLocatedKey() {
+        return checkers.values().stream().anyMatch(RankingInvariants::hasHadLocatedKey);
+    }
+
     public boolean hasHadRoundedCount() {
         return checkers.values().stream().anyMatch(RankingInvariants::hasHadRoundedCount);
     }

@@ -163,6 +163,10 @@ public final class RankingInvariants {
         return hasHadDormantKeys;
     }
 
+    boolean hasHadLocatedKey() {
+        return certificates.values().stream().anyMatch(TrueCertificates::hasHadLocatedKey);
+    }
+
     boolean hasHadRoundedCount() {
         return certificates.values().stream().anyMatch(TrueCertificates::hasHadRoundedCount);
     }
@@ -300,6 +304,7 @@ public final class RankingInvariants {
                     protocol.getCertificate(name, siteId)
                             .filter(unused -> !isMerged)
                             .orElse(Certificate.EMPTY),
+                    protocol.getLocators(),
                     key -> protocol.getUntrackedBound(name, siteId, key));
             hasHadDormantKeys |= check.hasDormantKeys();
         });

@@ -11,14 +11,19 @@ import io.edgetopk.protocol.coordinator.Verification;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sums and the acceptance rule of release 0.2's verifier, computed anew by key for each comparison. It has no key
  * ids, keeps no state and visits every dormant key. The oracle shows that what is published is true; this also shows that
  * the product's bounds are no wider, and that it proves all that it should.
+ *
+ * <p>A locator is a key with a lower bound of 0, and its entries are copied to the names under it, site by site.
  */
 final class ReferenceVerifier {
     private static final Comparator<Bounds> BY_ESTIMATE =
@@ -40,14 +45,19 @@ final class ReferenceVerifier {
         Map<String, Certificate> certificates = verification.certificates();
         borderSum =
                 certificates.values().stream().mapToLong(Certificate::getBorder).sum();
+        Map<Key, Long> offsetSums = verification.dormantKeys().sumOffsets(certificates.keySet());
+        offsetSums.forEach((key, offsetSum) -> addToBounds(key, offsetSum, 0, offsetSum, offsetSum));
         certificates.values().forEach(this::addCertificate);
-        verification.dormantKeys().sumOffsets(certificates.keySet()).forEach((key, offsetSum) -> {
-            addToBounds(key, offsetSum, 0, offsetSum, offsetSum);
-            certificates.forEach((siteId, certificate) -> {
+        Map<Key, List<Key>> namesByLocator = boundsByKey.keySet().stream()
+                .filter(key -> !key.isLocator())
+                .collect(Collectors.groupingBy(verification.locators()::computeLocator));
+        certificates.forEach((siteId, certificate) -> {
+            for (Key key : offsetSums.keySet()) {
                 if (verification.dormantKeys().findOffsetBound(siteId, key).isPresent()) {
                     addToBounds(key, 0, 0, certificate.backlog().dormantExcess() - certificate.getBorder(), 0);
                 }
-            });
+            }
+            addLocatorsToNames(certificate, namesByLocator, offsetSums.keySet());
         });
     }
 
@@ -82,7 +92,7 @@ final class ReferenceVerifier {
             untrackedSum = untrackedSum.add(BigInteger.valueOf(
                     Math.max(certificate.getBorder(), certificate.backlog().dormantExcess())));
             for (Entry entry : certificate.entries()) {
-                upperSums.merge(entry.key(), BigInteger.valueOf(certificate.getUpperBound(entry)), BigInteger::add);
+                upperSums.merge(entry.key(), BigInteger.valueOf(certificate.getUpperBound(entry)).shiftLeft(entry.key().isLocator() ? 1 : 0), BigInteger::add);
             }
         }
         return upperSums.values().stream()
@@ -106,15 +116,31 @@ final class ReferenceVerifier {
         for (Entry entry : certificate.entries()) {
             long estimate = certificate.getEstimate(entry);
             long upper = certificate.getUpperBound(entry);
-            addToBounds(entry.key(), estimate, certificate.getLowerBound(entry), upper - certificate.getBorder(), 0);
+            addToBounds(entry.key(), estimate, entry.key().isLocator() ? 0 : certificate.getLowerBound(entry), upper - certificate.getBorder(), 0);
             int predecessorIndex = certificate.findIndex(entry.predecessor());
-            if (predecessorIndex >= 0) {
+            if (predecessorIndex >= 0 && !certificate.getKeys().get(predecessorIndex).isLocator()) {
                 Entry predecessor = certificate.entries().get(predecessorIndex);
                 long leadByRule =
                         certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
                 long leadByGuards = certificate.getLowerBound(predecessor) - upper;
                 extraLeads.merge(
                         new Pair(predecessor.key(), entry.key()), Math.max(0, leadByRule - leadByGuards), Long::sum);
+            }
+        }
+    }
+
+    /** A locator's entry replaces the border for a name without an entry. For a name that is dormant anywhere, it can only raise the bound. */
+    private void addLocatorsToNames(Certificate certificate, Map<Key, List<Key>> namesByLocator, Set<Key> dormantNames) {
+        Set<Key> trackedKeys = new HashSet<>(certificate.getKeys());
+        for (Entry entry : certificate.entries()) {
+            long excess = certificate.getUpperBound(entry) - certificate.getBorder();
+            for (Key name : namesByLocator.getOrDefault(entry.key(), List.of())) {
+                if (!trackedKeys.contains(name)) {
+                    addToBounds(name, certificate.getEstimate(entry), 0, excess, 0);
+                }
+                if (dormantNames.contains(name)) {
+                    addToBounds(name, 0, 0, Math.max(0, -excess), 0);
+                }
             }
         }
     }
@@ -164,6 +190,6 @@ final class ReferenceVerifier {
 
     private boolean precedes(Bounds first, Bounds second) {
         long lead = first.lower() - second.upper() + extraLeads.getOrDefault(new Pair(first.key(), second.key()), 0L);
-        return lead > 0 || (lead == 0 && first.key().compareTo(second.key()) < 0);
+        return lead > 0 || (lead == 0 && !second.key().isLocator() && first.key().compareTo(second.key()) < 0);
     }
 }

@@ -1,10 +1,12 @@
 package io.edgetopk.simulator.check;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,7 @@ final class TrueCertificates {
     private Certificate checked = Certificate.EMPTY;
     private boolean hasDormantKeys;
     private boolean hasHadRoundedCount;
+    private boolean hasHadLocatedKey;
     private long[] counts;
     private long maxBorder;
 
@@ -54,6 +57,11 @@ final class TrueCertificates {
         return hasDormantKeys;
     }
 
+    /** Returns whether a certificate has been true only by the entry of a locator. */
+    boolean hasHadLocatedKey() {
+        return hasHadLocatedKey;
+    }
+
     boolean hasHadRoundedCount() {
         return hasHadRoundedCount;
     }
@@ -65,7 +73,7 @@ final class TrueCertificates {
     }
 
     @SuppressWarnings("ReferenceEquality") // It only saves the work of checking an immutable value twice.
-    void check(Certificate certificate, ToLongFunction<Key> untrackedBound) {
+    void check(Certificate certificate, Locators locators, ToLongFunction<Key> untrackedBound) {
         if (certificate == checked) {
             return;
         }
@@ -73,16 +81,25 @@ final class TrueCertificates {
         maxBorder = Math.max(maxBorder, certificate.getPlannedBorder());
         hasDormantKeys = false;
         counts = computeCounts(certificate.coverage());
+        Map<Key, Long> locatorBounds = new HashMap<>();
         var tracked = new boolean[keys.size()];
         for (Entry entry : certificate.entries()) {
-            tracked[getKeyId(entry)] = true;
-            checkEntry(certificate, entry);
+            if (entry.key().isLocator()) {
+                locatorBounds.put(entry.key(), certificate.getUpperBound(entry));
+                checkLocator(certificate, entry);
+            } else {
+                tracked[getKeyId(entry)] = true;
+                checkEntry(certificate, entry);
+            }
         }
         for (int keyId = 0; keyId < counts.length; keyId++) {
             if (tracked[keyId] || counts[keyId] == 0) {
                 continue;
             }
-            hasDormantKeys |= counts[keyId] > certificate.getUntrackedBound(keys.get(keyId));
+            Long locatorBound = locatorBounds.isEmpty() ? null : locatorBounds.get(locators.computeLocator(keys.get(keyId)));
+            boolean isAboveBorder = counts[keyId] > certificate.getUntrackedBound(keys.get(keyId));
+            hasDormantKeys |= locatorBound == null ? isAboveBorder : counts[keyId] > locatorBound;
+            hasHadLocatedKey |= locatorBound != null && isAboveBorder && counts[keyId] <= locatorBound;
             if (counts[keyId] > untrackedBound.applyAsLong(keys.get(keyId))) {
                 throw createViolation("untracked key=" + keys.get(keyId) + " has count=" + counts[keyId]
                         + ", above its bound=" + untrackedBound.applyAsLong(keys.get(keyId)));
@@ -103,6 +120,13 @@ final class TrueCertificates {
                     .addCounts(sums, definition, merged.first(), merged.watermark(), startMs);
         }
         return sums;
+    }
+
+    /** Its upper bound is checked with each name that has no entry. */
+    private void checkLocator(Certificate certificate, Entry entry) {
+        if (certificate.getLowerBound(entry) != 0 || certificate.findIndex(entry.predecessor()) >= 0) {
+            throw createViolation(entry.key() + " has a lower bound or an order rule");
+        }
     }
 
     private void checkEntry(Certificate certificate, Entry entry) {

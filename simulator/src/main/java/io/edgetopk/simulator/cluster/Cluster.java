@@ -2,6 +2,7 @@ package io.edgetopk.simulator.cluster;
 
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.period.PeriodProof;
@@ -33,6 +34,7 @@ public final class Cluster {
     private final List<SiteNode> sites = new ArrayList<>();
     private final List<PeriodProof> proofs = new ArrayList<>();
     private boolean closesPeriods;
+    private int locatorBits = Locators.MAX_BIT_COUNT;
 
     public Cluster(
             Scheduler scheduler, RandomGenerator random, LongSupplier commitLatencyUs, ClusterObserver observer) {
@@ -42,6 +44,15 @@ public final class Cluster {
         this.clusterId = random.nextLong() | 1;
         this.network = new Network(scheduler, random);
         this.log = new SimulatedRaftLog(scheduler, random, commitLatencyUs);
+    }
+
+    /** Sets the width of the locators, for the next {@link #initialize}. */
+    public void setLocatorBits(int bitCount) {
+        locatorBits = bitCount;
+    }
+
+    public int getLocatorBits() {
+        return locatorBits;
     }
 
     /** Makes the nodes that start from now on close periods and copy their answers. */
@@ -79,7 +90,7 @@ public final class Cluster {
 
     /** Runs the simulation until the started coordinators have formed the cluster, and returns the leader. */
     public CoordinatorNode initialize(List<String> roster) {
-        byte[] command = Commands.initialize(clusterId, roster);
+        byte[] command = Commands.initialize(clusterId, locatorBits, roster);
         long deadlineUs = scheduler.getNowUs() + INITIALIZATION_TIMEOUT_US;
         while (scheduler.getNowUs() < deadlineUs) {
             scheduler.runFor(SECOND_US);

@@ -58,7 +58,7 @@ final class EventStreams {
     private int eventCount;
 
     /** With {@code hasManyContenders}, hundreds of keys have similar counts and rare events, as dormant keys do. */
-    EventStreams(RandomGenerator random, boolean hasManyContenders) {
+    EventStreams(RandomGenerator random, boolean hasManyContenders, String keyPrefix) {
         this.random = random;
         shape = drawElement(random, hasManyContenders ? CONTENDED_SHAPES : List.of(Shape.values()));
         shiftIntervalUs = random.nextLong(1, 10) * Scheduler.SECOND_US;
@@ -67,7 +67,7 @@ final class EventStreams {
         int keyCount = drawLogUniform(random, hasManyContenders ? MIN_CONTENDER_COUNT : 2, MAX_KEY_COUNT);
         Set<Key> distinct = new LinkedHashSet<>();
         while (distinct.size() < keyCount) {
-            distinct.add(drawKey());
+            distinct.add(drawKey(keyPrefix));
         }
         keys = List.copyOf(distinct);
     }
@@ -114,8 +114,8 @@ final class EventStreams {
         return disturbed && random.nextBoolean() ? rank + 1 : rank;
     }
 
-    private Key drawKey() {
-        var text = new StringBuilder();
+    private Key drawKey(String prefix) {
+        var text = new StringBuilder(prefix);
         for (int i = drawLogUniform(random, 1, 12); i > 0; i--) {
             text.append(drawElement(random, CHARACTERS));
         }

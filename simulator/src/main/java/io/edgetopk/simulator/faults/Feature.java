@@ -31,6 +31,11 @@ public enum Feature {
     BULK_LANE,
     /** A certificate was true only by the rounding error of a sum of weights. */
     ROUNDED_WEIGHTS,
+    /** A certificate was true only by the entry of a locator of 32 bits. */
+    FULL_LOCATORS,
+    /** The same with so few bits that names collide. */
+    NARROW_LOCATORS,
+    LOCATORS_AND_DORMANT_KEYS,
     /** A period was closed, and its answer was recounted. */
     FINAL_ANSWER,
     /** Every coordinator disk was lost between a period's proof and the sites' learning that it is closed. */

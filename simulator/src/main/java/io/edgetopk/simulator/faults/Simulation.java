@@ -179,6 +179,12 @@ public final class Simulation {
         if (context.checker.hasHadDormantKeys()) {
             features.add(Feature.DORMANT_KEYS);
         }
+        if (context.checker.hasHadLocatedKey()) {
+            features.add(context.hasNarrowLocators() ? Feature.NARROW_LOCATORS : Feature.FULL_LOCATORS);
+            if (context.checker.hasHadDormantKeys()) {
+                features.add(Feature.LOCATORS_AND_DORMANT_KEYS);
+            }
+        }
         if (context.checker.hasHadRoundedCount()) {
             features.add(Feature.ROUNDED_WEIGHTS);
         }

@@ -5,6 +5,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.coordinator.Answer;
@@ -71,6 +72,12 @@ final class SimulationContext implements ClusterObserver {
     /** A new session repairs a disagreement of the two ends, so no answer would show it. */
     private static final Pattern PROTOCOL_ERROR = Pattern.compile("malformed frame|invalid report");
 
+    /** By seed. With 4 bits nearly all keys collide, and with 8 a locator still stands for few. */
+    private static final int[] LOCATOR_BITS = {4, Locators.MAX_BIT_COUNT, 8, Locators.MAX_BIT_COUNT};
+
+    /** Makes most keys long enough for a full locator. */
+    private static final String LONG_KEY_PREFIX = "/videos/live-1/";
+
     private record SessionId(long term, long number) {}
 
     final Scheduler scheduler = new Scheduler();
@@ -101,7 +108,8 @@ final class SimulationContext implements ClusterObserver {
         cluster = new Cluster(scheduler, random, this::drawCommitLatencyUs, this);
         cluster.enablePeriods();
         isCombined = drawChance(random, COMBINED_PROBABILITY);
-        streams = new EventStreams(random, isCombined);
+        cluster.setLocatorBits(LOCATOR_BITS[Math.floorMod(seed, LOCATOR_BITS.length)]);
+        streams = new EventStreams(random, isCombined, hasNarrowLocators() ? "" : LONG_KEY_PREFIX);
         for (int i = 1, count = drawElement(random, List.of(1, 3, 3, 3, 3, 5)); i <= count; i++) {
             cluster.addCoordinator("c" + i).setMaxApplyDelayUs(random.nextLong(5 * MILLISECOND_US));
             clocks.recordCoordinatorError("c" + i, 0);
@@ -146,6 +154,10 @@ final class SimulationContext implements ClusterObserver {
         return (long) (maxEntryCount
                 * (checker.getRankings().size() + dueCount)
                 * (isCombined ? MIN_COMBINED_LIMIT_RATIO : 1));
+    }
+
+    boolean hasNarrowLocators() {
+        return cluster.getLocatorBits() < Locators.MAX_BIT_COUNT;
     }
 
     /** Returns the sites that have not been removed for the rest of the run. There is always one. */
@@ -341,7 +353,7 @@ final class SimulationContext implements ClusterObserver {
     @Override
     public String toString() {
         return cluster.getCoordinators().size() + " coordinators, " + sites.size() + " sites, "
-                + (getServers().size() - sites.size()) + " mirrors, " + streams + ", "
+                + (getServers().size() - sites.size()) + " mirrors, " + streams + ", locators of " + cluster.getLocatorBits() + " bits, "
                 + settings;
     }
 

@@ -30,12 +30,14 @@ final class ReferenceVerifierTest {
     private static final int KEY_COUNT = 12;
     private static final long TOTAL = 100_000;
 
+    private static final Locators LOCATORS = new Locators(1, 4);
+
     private final Random random = new Random(1);
     private final DormantKeys dormantKeys = new DormantKeys();
 
     @Test
     void verifierAgreesWithTheReference() {
-        var verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
+        var verifier = new Verifier(dormantKeys, LOCATORS);
         Map<String, Certificate> certificates = new HashMap<>();
         int provedCount = 0;
         for (int step = 0; step < STEP_COUNT; step++) {
@@ -52,7 +54,7 @@ final class ReferenceVerifierTest {
             verifier.replaceAll(Map.copyOf(certificates));
             VerificationResult result = verifier.verify(random.nextInt(1, 5), requiresExactCounts);
             ReferenceVerifier.checkResult(
-                    new Verification(certificates, dormantKeys, Locators.createForCluster(1), result),
+                    new Verification(certificates, dormantKeys, LOCATORS, result),
                     requiresExactCounts);
             provedCount += result.isProved() ? 1 : 0;
         }
@@ -72,6 +74,8 @@ final class ReferenceVerifierTest {
                 default -> entries.add(drawEntry(entries.size(), key, count));
             }
         }
+        random.ints(random.nextInt(3), 0, 1 << LOCATORS.getBitCount()).distinct().boxed().toList().forEach(value ->
+                entries.add(drawEntry(entries.size(), Key.ofLocator(value), 100L * random.nextInt(5))));
         dormantKeys.applyReport(siteId, /* startsStream= */ true, List.of(), offsets);
         long border = 100L * random.nextInt(4);
         Key tieKey = border > 0 && random.nextBoolean() ? createKey(random.nextInt(KEY_COUNT)) : null;

@@ -38,10 +38,14 @@ public final class KeyTable {
                 sizes.size(getIndexLimit());
                 sizes.set(nextIndex, size);
                 indexes.put(key, nextIndex);
+                locators.addName(key);
                 return nextIndex++;
             }
         }
     }
+
+    /** Has the recurring keys. */
+    final LocatorTable locators = new LocatorTable();
 
     private final KeyFormat format;
     private final List<Key[]> chunks = new ArrayList<>();

@@ -2,12 +2,14 @@ package io.edgetopk.benchmarks.wan.traffic;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The counts of one ranking at one site, as the difference of two snapshots. Immutable. */
@@ -24,6 +26,7 @@ public final class ModelledCut implements Cut {
     private final CountSnapshot end;
     private final CountSnapshot previousEnd;
     private final long sealedAtEpochMs;
+    private final boolean hasSpilled;
 
     ModelledCut(
             RankingCounter ranking,
@@ -33,6 +36,7 @@ public final class ModelledCut implements Cut {
             @Nullable ModelledCut previous,
             long sealedAtEpochMs) {
         this.ranking = ranking;
+        hasSpilled = ranking.spilledAtEpochMs > coverage.windowStartMs();
         this.coverage = coverage;
         this.start = start;
         this.end = end;
@@ -98,6 +102,26 @@ public final class ModelledCut implements Cut {
     }
 
     @Override
+    public boolean findsLocators() {
+        return !hasSpilled;
+    }
+
+    /** After a spill this finds nothing, whereas a real store still finds the keys with recent events. */
+    @Override
+    public LocatedKeys findByLocators(Locators function, List<Key> locators) {
+        if (hasSpilled) {
+            return Cut.super.findByLocators(function, locators);
+        }
+        return new LocatedKeys(
+                Stream.of(table.locators, ranking.counter.revealedLocators)
+                        .flatMap(names -> names.findNames(function, locators).stream())
+                        .map(name -> new KeyCount(name, getCount(name)))
+                        .filter(name -> name.count() > 0)
+                        .toList(),
+                0);
+    }
+
+    @Override
     public Optional<GrownKeys> findGrown(long previousProgress, long threshold, Offsets offsets, int limit) {
         if (previousProgress != previousEnd.weight() - ranking.origin.weight()) {
             return Optional.empty();
@@ -151,8 +175,8 @@ public final class ModelledCut implements Cut {
     }
 
     private KeyCount revealKey(long id, KeyCount key) {
-        if (id < 0) {
-            ranking.counter.revealedIds.putIfAbsent(key.key(), id);
+        if (id < 0 && ranking.counter.revealedIds.putIfAbsent(key.key(), id) == null) {
+            ranking.counter.revealedLocators.addName(key.key());
         }
         return key;
     }

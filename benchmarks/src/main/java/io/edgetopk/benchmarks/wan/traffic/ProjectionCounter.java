@@ -28,6 +28,8 @@ final class ProjectionCounter {
     /** The ids of the single-use keys that a query has returned. Nobody can know the name of another. */
     final Map<Key, Long> revealedIds = new ConcurrentHashMap<>();
 
+    final LocatorTable revealedLocators = new LocatorTable();
+
     private final SplittableRandom random;
     private final PoissonSampler poisson;
     private long[][] chunks = new long[0][];

@@ -18,6 +18,9 @@ public final class RankingCounter {
     final ProjectionCounter counter;
     final CountSnapshot origin;
 
+    /** When the site last moved counts of this ranking from memory to a run. */
+    long spilledAtEpochMs = Long.MIN_VALUE;
+
     private final Window window;
     private final long first;
 

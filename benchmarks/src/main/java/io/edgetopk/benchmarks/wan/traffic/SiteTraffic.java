@@ -15,6 +15,7 @@ public final class SiteTraffic {
     private final Map<Projection, ProjectionCounter> counters = new LinkedHashMap<>();
     private long sampledUntilEpochMs;
     private long watermark;
+    private long spilledWatermark;
 
     SiteTraffic(Traffic traffic, int site, IntervalSampler sampler) {
         this.sampler = sampler;
@@ -65,6 +66,10 @@ public final class SiteTraffic {
                 countEvents(sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs));
             }
             sampledUntilEpochMs = endMs;
+            if (traffic.fillsMemory(watermark - spilledWatermark, rankings.size())) {
+                spilledWatermark = watermark;
+                rankings.values().forEach(ranking -> ranking.spilledAtEpochMs = sampledUntilEpochMs);
+            }
         }
     }
 

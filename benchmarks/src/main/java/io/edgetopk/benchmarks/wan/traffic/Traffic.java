@@ -20,6 +20,15 @@ public final class Traffic {
     /** Divided by k, about a third of the share that a border has in Zipf traffic. */
     private static final double MIN_TAIL_SHARE_TIMES_K = 0.01;
 
+    /** The tables at which a site spills, with the memory limit of 1 GiB for one ranking and of 2 GiB for several. */
+    private static final long SPILL_BYTES = 600L << 20;
+
+    private static final long SHARED_SPILL_BYTES = 1216L << 20;
+    private static final int TABLE_BYTES_PER_KEY = 26;
+
+    /** At most this part of the events has a recurring key that is not in memory. */
+    private static final double NEW_KEY_SHARE = 0.25;
+
     private final TrafficSpec spec;
     private final long startEpochMs;
     private final ModelledKeys keys;
@@ -101,6 +110,12 @@ public final class Traffic {
 
     TrafficSpec.CutListener getCutListener() {
         return spec.cutListener;
+    }
+
+    /** Returns true if a site with {@code rankingCount} rankings spills after {@code eventCount} events. */
+    boolean fillsMemory(long eventCount, int rankingCount) {
+        double keyCount = spec.singleUseShare * (double) eventCount + Math.min(spec.keyCount, NEW_KEY_SHARE * (double) eventCount);
+        return keyCount * (spec.keyBytes + TABLE_BYTES_PER_KEY + rankingCount) > (rankingCount > 1 ? SHARED_SPILL_BYTES : SPILL_BYTES);
     }
 
     double getMinTailShare() {

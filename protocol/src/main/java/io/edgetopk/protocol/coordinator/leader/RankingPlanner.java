@@ -10,11 +10,14 @@ import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
 import io.edgetopk.protocol.coordinator.state.RankingScope;
 import io.edgetopk.protocol.coordinator.state.RankingState;
+import io.edgetopk.protocol.planner.NamingPolicy;
 import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
 import io.edgetopk.protocol.planner.Targets;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's planner of one ranking, with the targets that it chose last. Not replicated. */
 final class RankingPlanner {
@@ -33,7 +36,9 @@ final class RankingPlanner {
     private final RankingRegistry registry;
     private final RankingState ranking;
     private final Planner planner = new Planner();
-    private PlanBuilder builder = new PlanBuilder(Targets.NONE);
+    private final NamingPolicy naming = new NamingPolicy();
+    private PlanBuilder builder;
+    private @Nullable PlannerInput latestInput;
 
     /** True while the planner does not resolve the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
@@ -45,6 +50,7 @@ final class RankingPlanner {
     RankingPlanner(RankingRegistry registry, int rankingId) {
         this.registry = registry;
         ranking = registry.get(rankingId);
+        builder = new PlanBuilder(Targets.NONE, ranking.getLocators());
     }
 
     /** Returns false until the first {@link #update}. */
@@ -84,6 +90,8 @@ final class RankingPlanner {
     Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
         provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
+        latestInput = input;
+        naming.prepareUpdate(input, planner, ranking.getLocators());
         Planner.Decision decision = planner.update(input);
         hasTargets = true;
         return createDecision(decision.targets(), decision.urgent(), decision.unprovedKeys());
@@ -96,9 +104,10 @@ final class RankingPlanner {
                 : createDecision(planner.refreshTargets(), false, previous.unprovedKeys());
     }
 
-    private Decision createDecision(Targets targets, boolean isUrgent, Set<Key> unprovedKeys) {
+    private Decision createDecision(Targets planned, boolean isUrgent, Set<Key> unprovedKeys) {
+        Targets targets = naming.completeTargets(Objects.requireNonNull(latestInput), planner, planned, ranking.getLocators());
         boolean isChanged = !targets.equals(builder.getTargets());
-        builder = isChanged ? new PlanBuilder(targets) : builder;
+        builder = isChanged ? new PlanBuilder(targets, ranking.getLocators()) : builder;
         return new Decision(builder, isChanged, isUrgent, unprovedKeys);
     }
 

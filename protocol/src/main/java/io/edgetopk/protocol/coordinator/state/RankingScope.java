@@ -159,21 +159,25 @@ public record RankingScope(
                 .mapToInt(keys::findId)
                 .filter(id -> id != KeyTable.NO_ID)
                 .forEach(unprovedIds::set);
+        BitSet locatorIds = new BitSet();
+        unprovedIds.stream().map(keys::findLocatorId).filter(id -> id != KeyTable.NO_ID).forEach(locatorIds::set);
         return sites.stream()
                 .filter(site -> isImprecise(
                         verifier.getCertificate(site.getId()),
                         unprovedIds,
+                        locatorIds,
                         result.unprovedKeys().size()))
                 .toList();
     }
 
-    /** {@code unprovedCount} includes the keys that no site tracks, which have no id. */
-    private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, int unprovedCount) {
+    /** {@code unprovedCount} includes the keys that no site tracks, which have no id. {@code locatorIds} are those of the unproved names. */
+    private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, BitSet locatorIds, int unprovedCount) {
         Certificate certificate = indexed.certificate();
         int trackedCount = 0;
         for (int index = 0; index < indexed.keyIds().length; index++) {
-            if (unprovedIds.get(indexed.keyIds()[index])) {
-                trackedCount++;
+            int id = indexed.keyIds()[index];
+            if (unprovedIds.get(id) || locatorIds.get(id)) {
+                trackedCount += unprovedIds.get(id) ? 1 : 0;
                 Entry entry = certificate.entries().get(index);
                 if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
                     return true;

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Backlog;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateDiff;
@@ -40,7 +41,7 @@ class PlanStreamTest {
         PlanStream stream = new PlanStream(new StreamId(1, 1), certificate, 1000);
         Targets.Target exact = new Targets.Target(SlackLevel.EXACT, null, 0);
         PlanBuilder builder =
-                new PlanBuilder(new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()));
+                new PlanBuilder(new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()), Locators.createForCluster(1));
         var round =
                 new RankingPlanner.Decision(builder, /* isChanged= */ true, /* isUrgent= */ true, Set.of(TRACKED_KEY));
         var proof = new RankingPlanner.Decision(builder, /* isChanged= */ false, /* isUrgent= */ false, Set.of());
