@@ -133,9 +133,7 @@ public final class RankingRegistry {
             return limit;
         }
         long lostUnits = getAll().stream()
-                .flatMap(ranking -> ranking.sites.values().stream())
-                .filter(site -> !site.isReachable())
-                .mapToLong(site -> site.certificate.getCapacityUnits())
+                .mapToLong(ranking -> ranking.getTable().sumUnreachableExcessUnits(0))
                 .sum();
         return (int) Math.min(Integer.MAX_VALUE, Math.max(limit, lostUnits + limit / 2));
     }
@@ -152,7 +150,7 @@ public final class RankingRegistry {
         return expiryMs;
     }
 
-    /** Records a change that all rankings show. */
+    /** Makes every ranking due for verification. */
     void invalidateAll() {
         getAll().forEach(ranking -> ranking.needsVerification = true);
     }

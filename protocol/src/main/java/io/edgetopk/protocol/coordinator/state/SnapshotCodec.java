@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Locators;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
@@ -21,6 +22,7 @@ public final class SnapshotCodec {
 
     /** Encodes the mutable state now. The result adds the certificates, and returns consecutive chunks. */
     public static Supplier<List<byte[]>> startEncoding(ReplicatedState state) {
+        state.rowPool.trim();
         BitWriter header = new BitWriter();
         header.writeUnsigned(FormatVersion.LATEST);
         header.writeLong(state.getClusterId());
@@ -79,8 +81,8 @@ public final class SnapshotCodec {
         }
         for (RankingCatalog.Entry entry : state.rankings.catalog.entries()) {
             RankingState ranking = state.rankings.get(entry.id());
-            readRanking(reader, ranking, state.sites.getAll());
-            ranking.verifyScopes(state.rankings.getSettings(entry));
+            readRanking(reader, ranking, state.sites.getAll(), state.rowPool);
+            ranking.finishRestore(state.rankings.getSettings(entry));
         }
         reader.skipToByteBoundary();
         state.rankings.deleted.readSnapshot(reader);
@@ -88,7 +90,8 @@ public final class SnapshotCodec {
         return state;
     }
 
-    private static void readRanking(BitReader reader, RankingState ranking, Collection<SiteRecord> sites) {
+    private static void readRanking(
+            BitReader reader, RankingState ranking, Collection<SiteRecord> sites, RowPool pool) {
         reader.skipToByteBoundary();
         ranking.needsVerification = reader.readBoolean();
         ranking.entryShare = reader.readInt("entryShare");
@@ -102,7 +105,7 @@ public final class SnapshotCodec {
                 .values()
                 .forEach(site -> site.retiredAtMs = reader.readBoolean() ? reader.readLong() : RankedSite.NOT_RETIRED);
         ranking.lateAdoptions.read(reader);
-        RankingSnapshotCodec.readRanking(reader, ranking);
+        RankingSnapshotCodec.readRanking(reader, ranking, pool);
     }
 
     private static void writeSite(BitWriter writer, SiteRecord site) {
