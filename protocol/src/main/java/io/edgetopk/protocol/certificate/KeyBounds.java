@@ -70,8 +70,8 @@ final class KeyBounds {
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
         }
-        for (int id = 0; sums.keys.hasLocators() && id < offsetSums.length; id++) {
-            if (sums.keys.findLocatorId(id) != KeyTable.NO_ID) {
+        for (int id = 0; id < offsetSums.length; id++) {
+            if (sums.keys.findLocatorId(id) != KeyTable.NO_ID && sums.hasEntries(id)) {
                 namedLocatorIds.set(sums.keys.findLocatorId(id));
             }
         }
@@ -103,12 +103,12 @@ final class KeyBounds {
 
     /** Returns true if a part of the key's estimate may be in the entries of a locator. */
     boolean hasUnnamedCount(Key key) {
-        return sums.keys.hasLocators() && sums.keys.findId(key) != KeyTable.NO_ID && hasUnnamedCount(sums.keys.findId(key));
+        return hasUnnamedCount(sums.keys.findId(key));
     }
 
     private boolean hasUnnamedCount(int id) {
-        int locatorId = sums.keys.isUsed(id) && sums.keys.getKey(id).isLocator() ? id : sums.keys.findLocatorId(id);
-        return locatorId != KeyTable.NO_ID && sums.getEstimate(locatorId) > 0;
+        return sums.hasEntries(id)
+                && sums.getEstimate(sums.keys.getKey(id).isLocator() ? id : sums.keys.findLocatorId(id)) > 0;
     }
 
     /** Returns the keys whose upper bound reaches {@code minUpper}, or whose estimate exceeds {@code maxOmittedEstimate}. */
