@@ -124,7 +124,7 @@ final class EntrySelection {
                 function, locatorIndexes.stream().mapToObj(keys::get).toList(), cut, found.largest(), offsets);
         addRequestedNames();
         reactivateKeys(found.exceedingKeys());
-        selectLargestKeys(found.largest());
+        selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
         addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes(draft)));
         locatorIndexes.stream().forEach(this::completeLocator);
@@ -262,7 +262,7 @@ final class EntrySelection {
         return index == null ? addedKeySet.contains(key) : retained.get(index) || deactivated.get(index);
     }
 
-    private void selectLargestKeys(LargestKeys largest) {
+    private void selectLargestKeys(LargestKeys largest, int maxLargeKeys) {
         List<KeyCount> keys = new ArrayList<>(largest.keys());
         if (!largest.tiesInKeyOrder()) {
             // The order of ties is arbitrary, and one that displaced a tracked key would be sent for nothing.
@@ -274,10 +274,10 @@ final class EntrySelection {
         long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
         Set<Key> usedLocators = new HashSet<>();
+        int remainingKeys = maxLargeKeys;
         for (KeyCount key : keys) {
-            boolean isDeferred = isDeferrable(key)
-                    && remainingBytes <= minBytesForDeferrableKey
-                    && findEntryIndex(key.key()) == null;
+            boolean isDeferred = remainingKeys-- == 0
+                    || (isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey && findEntryIndex(key.key()) == null);
             if (key.count() <= draft.getPlannedBorder() || isDeferred || !tryTrack(key, usedLocators)) {
                 omittedCount = key.count();
                 hasDeferredKeys = isDeferred && dormantExcess == 0;
