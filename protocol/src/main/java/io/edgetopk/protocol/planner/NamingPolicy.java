@@ -24,6 +24,8 @@ public final class NamingPolicy {
     /** A locator is marked when its upper bound is projected to reach this part of the k-th count. */
     private static final double MARK_RATIO = Double.parseDouble(System.getProperty("mr", "0.95"));
 
+    private static final double YOUNG_MARK_RATIO = Double.parseDouble(System.getProperty("yr", "0.75"));
+
     private static final double MARK_DEVIATIONS = Double.parseDouble(System.getProperty("md", "2"));
 
     /** A mark that would be late in this many ticks is worth a plan. Any plan has those that are due before the next is expected. */
@@ -125,21 +127,22 @@ public final class NamingPolicy {
         }
         VerificationResult result = input.reachableResult();
         long namedCount = result.candidates().stream()
-                .filter(bounds -> bounds.estimate() >= MARK_RATIO * result.getKthEstimate())
+                .filter(bounds -> bounds.estimate() >= 0.95 * result.getKthEstimate())
                 .count();
         return namedCount <= (wasAllowed ? MAX_NAMED_SHARE : RESUMED_NAMED_SHARE) * result.trackedKeyCount();
     }
 
     /** Returns the locators that are unproved, or may be ranked within {@code ticks}, the largest first. */
-    private static Set<Key> findLocatorsToName(PlannerInput input, Map<Key, Trend> trends, int ticks) {
+    private Set<Key> findLocatorsToName(PlannerInput input, Map<Key, Trend> trends, int ticks) {
         Set<Key> locators = new LinkedHashSet<>();
+        ageTicks = input.getAgeTicks();
         for (VerificationResult result : List.of(input.reachableResult(), input.result())) {
             List<Bounds> candidates = result.candidates();
             if (candidates.stream().noneMatch(bounds -> bounds.key().isLocator())) {
                 continue;
             }
             double kthCount = candidates.stream()
-                    .mapToDouble(bounds -> -(bounds.estimate() + getGrowth(trends.get(bounds.key()), ticks, 0)))
+                    .mapToDouble(bounds -> -((bounds.estimate() + bounds.upper()) / 2.0 + ticks * getGrowth(input, bounds, trends)))
                     .sorted()
                     .skip(result.k() - 1L)
                     .map(negated -> -negated)
@@ -147,8 +150,8 @@ public final class NamingPolicy {
                     .orElse(0);
             for (Bounds bounds : candidates) {
                 if (bounds.key().isLocator()
-                        && (result.unprovedKeys().contains(bounds.key())
-                                || bounds.upper() + getGrowth(trends.get(bounds.key()), ticks, MARK_DEVIATIONS) >= MARK_RATIO * kthCount)) {
+                        && ((result.unprovedKeys().contains(bounds.key()) && (Boolean.getBoolean("mu") || completed.watchList().containsKey(bounds.key())))
+                                || (bounds.estimate() + bounds.upper()) / 2.0 + computeMaxGrowth(input, bounds, trends, ticks) >= (trends.isEmpty() ? YOUNG_MARK_RATIO : MARK_RATIO) * kthCount)) {
                     locators.add(bounds.key());
                 }
             }
@@ -156,7 +159,21 @@ public final class NamingPolicy {
         return locators;
     }
 
-    private static double getGrowth(@Nullable Trend trend, int ticks, double deviations) {
-        return trend == null ? 0 : trend.growth * ticks + deviations * trend.getUncertainty(ticks, 0, 0);
+    /** Before there are slopes, a key keeps its share. */
+    private static double getGrowth(PlannerInput input, Bounds bounds, Map<Key, Trend> trends) {
+        Trend trend = trends.get(bounds.key());
+        return trend == null ? getMeanGrowth(input, bounds) : trend.growth;
+    }
+
+    private static double getMeanGrowth(PlannerInput input, Bounds bounds) {
+        return bounds.estimate() / Math.max(1, ageTicks);
+    }
+    private static double ageTicks;
+
+    private static double computeMaxGrowth(PlannerInput input, Bounds bounds, Map<Key, Trend> trends, int ticks) {
+        Trend trend = trends.get(bounds.key());
+        double growth = ticks * getGrowth(input, bounds, trends);
+        double deviation = Math.max(Math.sqrt(ticks * getMeanGrowth(input, bounds)), trend == null ? 0 : trend.getUncertainty(ticks, 0, 0));
+        return growth + MARK_DEVIATIONS * deviation;
     }
 }

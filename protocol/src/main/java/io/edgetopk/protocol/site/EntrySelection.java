@@ -78,6 +78,7 @@ final class EntrySelection {
     private final Map<Key, Integer> indexes;
     private final Set<Key> addedKeySet = new HashSet<>();
     private final BitSet locatorIndexes = new BitSet();
+    private final long minRankedCount;
     private final double minRetainedCount;
     private final long minBytesForDeferrableKey;
     private int remainingCapacity;
@@ -120,12 +121,14 @@ final class EntrySelection {
         int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
+        minRankedCount = draft.limits().allowsLocators() ? LocatorPolicy.estimateRankedCount(draft, counts, found.largest().keys()) : 0;
         located = new LocatedNames(
                 function, locatorIndexes.stream().mapToObj(keys::get).toList(), cut, found.largest(), offsets);
         addRequestedNames();
         reactivateKeys(found.exceedingKeys());
         selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
+        locatorIndexes.stream().forEach(this::addRisingName);
         addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes(draft)));
         locatorIndexes.stream().forEach(this::completeLocator);
     }
@@ -199,6 +202,15 @@ final class EntrySelection {
             } else if (!tryAddWatched(name) && !(remainingCapacity == 0 && tryReplaceLocator(name))) {
                 hasWaitingNames |= remainingBytes <= 0;
             }
+        }
+    }
+
+    private void addRisingName(int index) {
+        Entry entry = draft.entries().get(index);
+        KeyCount name = retained.get(index) ? findLargestUnstated(entry.key()) : null;
+        if (name != null && name.count() >= minRankedCount && entry.isReported() && policy.usesLocators(draft) && !indexes.containsKey(name.key())
+                && (io.edgetopk.protocol.certificate.FixedPointRatio.toDouble(entry.slope()) * draft.coverage().total() > 1.5 * name.count() || name.count() > Double.parseDouble(System.getProperty("jr", "1.15")) * draft.getEstimate(entry) + 3 * draft.getDeviation(entry))) {
+            var unused = entry.isWatched() ? tryAddWatched(name) : tryReplaceLocator(name) || tryAdd(name);
         }
     }
 
@@ -308,7 +320,7 @@ final class EntrySelection {
         } else if (index != null) {
             return !locatorIndexes.get(index) || usedLocators.add(draft.getKeys().get(index)) ? tryRetain(index) : tryAdd(key);
         }
-        Key locator = policy.usesLocators(draft) && function.shortensName(key.key()) ? function.computeLocator(key.key()) : null;
+        Key locator = policy.usesLocators(draft) && key.count() < minRankedCount && function.shortensName(key.key()) ? function.computeLocator(key.key()) : null;
         return tryAdd(locator != null && usedLocators.add(locator) ? new KeyCount(locator, key.count()) : key);
     }
 

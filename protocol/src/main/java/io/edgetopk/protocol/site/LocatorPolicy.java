@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.IntStream;
 
 /**
  * Decides which keys a site states by locator, and which of those it names later without a request. A locator saves the name of a
@@ -25,6 +26,12 @@ final class LocatorPolicy {
     /** Before compression. The names then leave a tick's report within one datagram. */
     private static final long MAX_UNREQUESTED_BYTES = 1200;
 
+    /** A rising key is named at once from this part of the site's usual count for a ranked key, which is this quantile of those. */
+    private static final double RANKED_RATIO = Double.parseDouble(System.getProperty("rr", "0.7"));
+
+    private static final double RANKED_QUANTILE = Double.parseDouble(System.getProperty("rq", "0.5"));
+
+    static final double TF = Double.parseDouble(System.getProperty("tf", "0.33"));
     private final long secret;
 
     /** The next handle at each of the latest ticks. */
@@ -66,6 +73,21 @@ final class LocatorPolicy {
                 && entry.handle() < nextHandles.getFirst()
                 && estimate >= MIN_LONG_LIVED_EVENTS * entry.dispersion()
                 && FixedPointRatio.toDouble(entry.slope()) * (double) draft.coverage().total() >= MIN_GROWTH_RATIO * estimate;
+    }
+
+    /**
+     * Returns the count from which a rising key may be ranked before a plan could request its name. {@code counts} has that of
+     * each name in {@code draft}.
+     */
+    static long estimateRankedCount(Certificate draft, long[] counts, java.util.List<io.edgetopk.protocol.KeyCount> largest) {
+        long[] watchedCounts = IntStream.range(0, counts.length)
+                .filter(index -> counts[index] > 0 && draft.entries().get(index).isWatched())
+                .mapToLong(index -> counts[index])
+                .sorted()
+                .toArray();
+        return watchedCounts.length == 0
+                ? (draft.entries().isEmpty() && TF > 0 && !largest.isEmpty() ? largest.get((int) (TF * largest.size())).count() + 1 : Long.MAX_VALUE)
+                : (long) (RANKED_RATIO * Math.max(2 * draft.getPlannedBorder() + 8, watchedCounts[(int) (RANKED_QUANTILE * watchedCounts.length)]));
     }
 
     /** Returns the most bytes of keys that a report may have if it adds such a name. A round's reply has none. */
