@@ -113,7 +113,6 @@ public final class CertificateBuilder {
 
         hasDeferredKeys = false;
         hasWaitingNames = false;
-        locators.startReport(draft, kind == CutKind.NEW);
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
                 : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, budget);
@@ -132,21 +131,23 @@ public final class CertificateBuilder {
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
+        long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
+        locators.startReport(draft, elapsedTicks > 0, minRisingCount);
         EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, locators, budget, dormancy.getReservedUnits());
         dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
         hasDeferredKeys = selection.hasDeferredKeys;
-        hasWaitingNames = selection.hasWaitingNames;
+        hasWaitingNames = selection.locators.hasWaitingNames;
         long[] counts = selection.counts;
-        BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
+        BitSet violations = RuleChecker.findViolations(draft, counts, selection.entries.retained);
         List<Integer> evicted = new ArrayList<>();
         List<IndexedCount> exactCounts = new ArrayList<>();
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
         for (int index = 0; index < counts.length; index++) {
-            if (selection.deactivated.get(index)) {
+            if (selection.entries.deactivated.get(index)) {
                 deactivations.add(new IndexedCount(
                         index, dormancy.chooseOffset(draft, draft.entries().get(index), counts[index])));
-            } else if (!selection.retained.get(index)) {
+            } else if (!selection.entries.retained.get(index)) {
                 evicted.add(index);
             } else if (violations.get(index)) {
                 Entry entry = draft.entries().get(index);
@@ -156,17 +157,17 @@ public final class CertificateBuilder {
                 }
             }
         }
-        long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         List<AddedKey> addedKeys = new ArrayList<>();
         int reactivationCount = 0;
-        for (KeyCount added : sortForCoding(selection.addedKeys)) {
+        for (KeyCount added : sortForCoding(selection.entries.addedKeys)) {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
                 reactivations.add(new IndexedCount(counts.length + addedKeys.size(), offset));
                 reactivationCount++;
             }
-            boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
-            addedKeys.add(new AddedKey(added.key(), added.count(), rising, selection.watchedNames.contains(added.key())));
+            Entry previous = selection.locators.findPreviousEntry(added.key());
+            boolean rising = offset != DormantOffsets.NONE || (previous == null ? added.count() >= minRisingCount : locators.isRising(previous, added.count()));
+            addedKeys.add(new AddedKey(added.key(), added.count(), rising, selection.locators.watchedNames.contains(added.key())));
         }
         dormancy.recordAddedKeys(reactivationCount, addedKeys.size() - reactivationCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
@@ -211,7 +212,7 @@ public final class CertificateBuilder {
             untrackedGrowth = (total - unexpired) / Math.max(1, elapsedTicks);
         }
         untrackedTotal =
-                total - selection.addedKeys.stream().mapToLong(KeyCount::count).sum();
+                total - selection.entries.addedKeys.stream().mapToLong(KeyCount::count).sum();
     }
 
     /** With a planned border of 0 every key must be sent, and none that waits has more than {@code raisedBorder}. */

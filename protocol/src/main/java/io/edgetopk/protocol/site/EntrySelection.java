@@ -17,14 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which keys a site tracks at a cut: the watch list, the dormant keys that have grown, and then the largest keys above
  * the border, for as long as the capacity and the link's byte budget last. The backlog covers whatever is omitted.
- *
- * <p>A key above the border has an entry by name or by locator. A locator's count is fixed last, as that of the largest name under it
- * that has been left without an entry or an offset.
  */
 final class EntrySelection {
     /** What an added key takes in a report apart from its bytes. */
@@ -48,17 +46,8 @@ final class EntrySelection {
     /** The exact count of each of the draft's entries. That of a locator is the least bound that the site knows. */
     final long[] counts;
 
-    /** The indexes of the draft's entries that stay, and of those that become dormant. */
-    final BitSet retained = new BitSet();
-
-    final BitSet deactivated = new BitSet();
-    final List<KeyCount> addedKeys = new ArrayList<>();
-
-    /** The added names that take over from a watched locator. */
-    final Set<Key> watchedNames = new HashSet<>();
-
-    /** True if the byte budget has left out a name that a rule requests. */
-    boolean hasWaitingNames;
+    final SelectedEntries entries;
+    final LocatorSelection locators;
     long raisedBorder;
 
     @Nullable
@@ -72,17 +61,8 @@ final class EntrySelection {
 
     private final Certificate draft;
     private final DormantOffsets offsets;
-    private final LocatorPolicy policy;
-    private final Locators function;
-    private final LocatedNames located;
-    private final Map<Key, Integer> indexes;
-    private final Set<Key> addedKeySet = new HashSet<>();
-    private final BitSet locatorIndexes = new BitSet();
-    private final long minRankedCount;
     private final double minRetainedCount;
     private final long minBytesForDeferrableKey;
-    private int remainingCapacity;
-    private long remainingBytes;
 
     /**
      * Selects the entries of the next certificate.
@@ -105,41 +85,33 @@ final class EntrySelection {
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
                 (draft.getPlannedBorder() - draft.getBorderNoise()));
-        this.policy = policy;
-        function = policy.createFunction(draft);
+        entries = new SelectedEntries(draft, byteBudget);
         List<Key> keys = draft.getKeys();
-        indexes = new HashMap<>(2 * keys.size());
-        for (Key key : keys) {
-            locatorIndexes.set(indexes.size(), key.isLocator());
-            indexes.put(key, indexes.size());
-        }
-        counts = readNamedCounts(cut);
-        remainingCapacity = draft.limits().capacity();
-        remainingBytes = byteBudget;
+        counts = readNamedCounts(keys, cut);
         retainRequiredEntries();
         selectDeactivatedEntries(reservedUnits);
-        int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
+        int maxNewKeys = (int) Math.max(0, Math.min(entries.getRemainingCapacity(), byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
-        minRankedCount = draft.limits().allowsLocators() ? LocatorPolicy.estimateRankedCount(draft, counts, found.largest().keys()) : 0;
-        located = new LocatedNames(
-                function, locatorIndexes.stream().mapToObj(keys::get).toList(), cut, found.largest(), offsets);
-        addRequestedNames();
+        policy.observeCounts(counts, found.largest().keys());
+        int[] locatorIndexes = IntStream.range(0, keys.size()).filter(index -> keys.get(index).isLocator()).toArray();
+        var located = new LocatedNames(
+                policy.getFunction(), IntStream.of(locatorIndexes).mapToObj(keys::get).toList(), cut, found.largest(), offsets);
+        locators = new LocatorSelection(draft, entries, policy, locatorIndexes, located);
+        locators.addRequestedNames();
         reactivateKeys(found.exceedingKeys());
         selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
-        locatorIndexes.stream().forEach(this::addRisingName);
-        addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes(draft)));
-        locatorIndexes.stream().forEach(this::completeLocator);
+        locators.addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes()));
+        locators.completeCounts(counts);
     }
 
-    private long[] readNamedCounts(Cut cut) {
-        long[] namedCounts = cut.getCounts(
-                draft.getKeys().stream().filter(key -> !key.isLocator()).toList());
-        long[] allCounts = new long[indexes.size()];
-        for (int position = 0, index = -1; position < namedCounts.length; position++) {
-            index = locatorIndexes.nextClearBit(index + 1);
-            allCounts[index] = namedCounts[position];
+    /** Returns the count of each name in {@code keys}, and 0 for each locator. */
+    private static long[] readNamedCounts(List<Key> keys, Cut cut) {
+        long[] namedCounts = cut.getCounts(keys.stream().filter(key -> !key.isLocator()).toList());
+        long[] allCounts = new long[keys.size()];
+        for (int index = 0, position = 0; index < allCounts.length; index++) {
+            allCounts[index] = keys.get(index).isLocator() ? 0 : namedCounts[position++];
         }
         return allCounts;
     }
@@ -149,7 +121,7 @@ final class EntrySelection {
         for (int index = 0; index < counts.length; index++) {
             Entry entry = draft.entries().get(index);
             if (entry.isWatched() || (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE)) {
-                retain(index);
+                entries.retain(index);
             }
         }
     }
@@ -162,13 +134,13 @@ final class EntrySelection {
         int excessUnits = draft.getCapacityUnits() > maxUnits
                 ? draft.getCapacityUnits() - (int) (DORMANCY_TARGET_FRACTION * maxUnits)
                 : 0;
-        for (int index = retained.nextClearBit(0);
+        for (int index = entries.retained.nextClearBit(0);
                 threshold > 0 && index < counts.length;
-                index = retained.nextClearBit(index + 1)) {
+                index = entries.retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isInactive(entry, counts[index]);
-            if (entry.isReported() && !locatorIndexes.get(index) && (isSurplus || entry.getRule().isDormant())) {
-                deactivated.set(index);
+            if (entry.isReported() && !entry.key().isLocator() && (isSurplus || entry.getRule().isDormant())) {
+                entries.deactivated.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }
         }
@@ -181,97 +153,10 @@ final class EntrySelection {
 
     private void reactivateKeys(List<KeyCount> exceedingKeys) {
         for (KeyCount key : exceedingKeys) {
-            if (!tryAdd(key)) {
+            if (!entries.tryAdd(key)) {
                 dormantExcess = Math.max(dormantExcess, key.count() - offsets.find(key.key()));
             }
         }
-    }
-
-    /** Takes the largest names first, so that those that collide with them come last. */
-    private void addRequestedNames() {
-        List<KeyCount> names = locatorIndexes.stream()
-                .filter(index -> draft.entries().get(index).getRule().requestsNames())
-                .mapToObj(index -> located.getNames(draft.getKeys().get(index)))
-                .flatMap(List::stream)
-                .sorted(KeyCount.RANKING_ORDER)
-                .toList();
-        for (KeyCount name : names) {
-            Integer index = indexes.get(name.key());
-            if (index != null) {
-                tryRetain(index);
-            } else if (!tryAddWatched(name) && !(remainingCapacity == 0 && tryReplaceLocator(name))) {
-                hasWaitingNames |= remainingBytes <= 0;
-            }
-        }
-    }
-
-    private void addRisingName(int index) {
-        Entry entry = draft.entries().get(index);
-        KeyCount name = retained.get(index) ? findLargestUnstated(entry.key()) : null;
-        if (name != null && name.count() >= minRankedCount && entry.isReported() && policy.usesLocators(draft) && !indexes.containsKey(name.key())
-                && (io.edgetopk.protocol.certificate.FixedPointRatio.toDouble(entry.slope()) * draft.coverage().total() > 1.5 * name.count() || name.count() > Double.parseDouble(System.getProperty("jr", "1.15")) * draft.getEstimate(entry) + 3 * draft.getDeviation(entry))) {
-            var unused = entry.isWatched() ? tryAddWatched(name) : tryReplaceLocator(name) || tryAdd(name);
-        }
-    }
-
-    /** Names the keys of the locators that {@link LocatorPolicy#prefersName}, while more than {@code minBytes} remain. */
-    private void addUnrequestedNames(long minBytes) {
-        for (int index = locatorIndexes.nextSetBit(0);
-                index >= 0 && remainingBytes > minBytes;
-                index = locatorIndexes.nextSetBit(index + 1)) {
-            Entry entry = draft.entries().get(index);
-            KeyCount name = retained.get(index) ? findLargestUnstated(entry.key()) : null;
-            if (name != null && !indexes.containsKey(name.key()) && policy.prefersName(draft, entry)) {
-                var unused = entry.isWatched() ? tryAddWatched(name) : tryReplaceLocator(name) || tryAdd(name);
-            }
-        }
-    }
-
-    private boolean tryAddWatched(KeyCount name) {
-        return tryAdd(name) && watchedNames.add(name.key());
-    }
-
-    /** Gives {@code name} the capacity of its locator's entry, if the border covers the other names under that. */
-    private boolean tryReplaceLocator(KeyCount name) {
-        Key locator = function.computeLocator(name.key());
-        int index = Objects.requireNonNull(indexes.get(locator));
-        boolean isNeeded = located.getNames(locator).stream()
-                .anyMatch(other -> other.count() > draft.getPlannedBorder() && !other.equals(name) && !isStated(other.key()));
-        if (isNeeded || !retained.get(index)) {
-            return false;
-        }
-        release(index);
-        if (draft.entries().get(index).isWatched() ? tryAddWatched(name) : tryAdd(name)) {
-            return true;
-        }
-        retain(index);
-        return false;
-    }
-
-    /** Drops a bound that is no better than the border if the site cannot improve it, because a locator wins the ties that a border can lose. */
-    private void completeLocator(int index) {
-        KeyCount name = findLargestUnstated(draft.getKeys().get(index));
-        long knownCount = name == null ? 0 : name.count();
-        counts[index] = Math.max(knownCount, located.getMaxUnknownCount());
-        long border = draft.getPlannedBorder();
-        if (retained.get(index) && !draft.coverage().findsLocators() && knownCount <= border && counts[index] >= border) {
-            release(index);
-        }
-    }
-
-    private @Nullable KeyCount findLargestUnstated(Key locator) {
-        for (KeyCount name : located.getNames(locator)) {
-            if (!isStated(name.key())) {
-                return name;
-            }
-        }
-        return null;
-    }
-
-    /** Returns true if {@code key} has an entry in the next certificate, or becomes dormant. */
-    private boolean isStated(Key key) {
-        Integer index = indexes.get(key);
-        return index == null ? addedKeySet.contains(key) : retained.get(index) || deactivated.get(index);
     }
 
     private void selectLargestKeys(LargestKeys largest, int maxLargeKeys) {
@@ -280,17 +165,16 @@ final class EntrySelection {
             // The order of ties is arbitrary, and one that displaced a tracked key would be sent for nothing.
             keys.sort(Comparator.comparingLong(KeyCount::count)
                     .reversed()
-                    .thenComparing(key -> findEntryIndex(key.key()) == null));
+                    .thenComparing(key -> locators.findEntryIndex(key.key()) == null));
         }
         // The store's bound on the omitted counts can exceed the total.
         long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
-        Set<Key> usedLocators = new HashSet<>();
         int remainingKeys = maxLargeKeys;
         for (KeyCount key : keys) {
             boolean isDeferred = remainingKeys-- == 0
-                    || (isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey && findEntryIndex(key.key()) == null);
-            if (key.count() <= draft.getPlannedBorder() || isDeferred || !tryTrack(key, usedLocators)) {
+                    || (isDeferrable(key) && entries.getRemainingBytes() <= minBytesForDeferrableKey && locators.findEntryIndex(key.key()) == null);
+            if (key.count() <= draft.getPlannedBorder() || isDeferred || !locators.tryTrack(key)) {
                 omittedCount = key.count();
                 hasDeferredKeys = isDeferred && dormantExcess == 0;
                 break;
@@ -303,39 +187,14 @@ final class EntrySelection {
         }
     }
 
-    /** Returns the index of the draft's entry for {@code name}, or else for its locator. */
-    private @Nullable Integer findEntryIndex(Key name) {
-        Integer index = indexes.get(name);
-        return index != null || locatorIndexes.isEmpty() ? index : indexes.get(function.computeLocator(name));
-    }
-
-    /**
-     * Gives an entry to a key above the border. The keys come by descending count, so a new locator's count bounds the later
-     * names under it. Those are named, so that each entry stands for one large key. {@code usedLocators} have theirs already.
-     */
-    private boolean tryTrack(KeyCount key, Set<Key> usedLocators) {
-        Integer index = findEntryIndex(key.key());
-        if (addedKeySet.contains(key.key())) {
-            return true;
-        } else if (index != null) {
-            return !locatorIndexes.get(index) || usedLocators.add(draft.getKeys().get(index)) ? tryRetain(index) : tryAdd(key);
-        }
-        Key locator = policy.usesLocators(draft) && key.count() < minRankedCount && function.shortensName(key.key()) ? function.computeLocator(key.key()) : null;
-        return tryAdd(locator != null && usedLocators.add(locator) ? new KeyCount(locator, key.count()) : key);
-    }
-
     /** The border covers the remaining entries, so each of them may stay or go. */
     private void retainKeysNearBorder() {
-        for (int index = retained.nextClearBit(0); index < counts.length; index = retained.nextClearBit(index + 1)) {
-            if (locatorIndexes.get(index) ? isLocatorNearBorder(index) : isNearBorder(index)) {
-                tryRetain(index);
+        for (int index = entries.retained.nextClearBit(0); index < counts.length; index = entries.retained.nextClearBit(index + 1)) {
+            if (isNearBorder(index)) {
+                entries.tryRetain(index);
             }
         }
-    }
-
-    private boolean isLocatorNearBorder(int index) {
-        KeyCount name = findLargestUnstated(draft.getKeys().get(index));
-        return name != null && name.count() > minRetainedCount && policy.usesLocators(draft);
+        locators.retainLocatorsAbove(minRetainedCount);
     }
 
     private boolean isDeferrable(KeyCount key) {
@@ -344,35 +203,5 @@ final class EntrySelection {
 
     private boolean isNearBorder(int index) {
         return counts[index] > minRetainedCount;
-    }
-
-    private boolean tryAdd(KeyCount key) {
-        if (Limits.getCapacityUnits(key.key()) > remainingCapacity || remainingBytes <= 0) {
-            return false;
-        }
-        remainingCapacity -= Limits.getCapacityUnits(key.key());
-        remainingBytes -= key.key().getLength() + BYTES_PER_ADDED_COUNT;
-        addedKeySet.add(key.key());
-        return addedKeys.add(key);
-    }
-
-    /** Returns true if the entry stays or becomes dormant. */
-    private boolean tryRetain(int index) {
-        if (!retained.get(index)
-                && !deactivated.get(index)
-                && Limits.getCapacityUnits(draft.getKeys().get(index)) <= remainingCapacity) {
-            retain(index);
-        }
-        return retained.get(index) || deactivated.get(index);
-    }
-
-    private void release(int index) {
-        retained.clear(index);
-        remainingCapacity += Limits.getCapacityUnits(draft.getKeys().get(index));
-    }
-
-    private void retain(int index) {
-        retained.set(index);
-        remainingCapacity -= Limits.getCapacityUnits(draft.entries().get(index).key());
     }
 }

@@ -1,51 +1,75 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Decides which keys a site states by locator, and which of those it names later without a request. A locator saves the name of a
- * key that is never ranked, but gives no lower bound if its site is lost. So it serves new and short-lived keys (journal/locators.md).
+ * Decides which keys a site states by locator, and which of those it names without a request. A locator saves the name of a key
+ * that is never ranked. But it costs a round if its key is ranked at once, and gives no lower bound if its site is lost. So it
+ * serves keys that are new and far from the ranking (journal/locators.md).
  */
 final class LocatorPolicy {
-    /** A key that still grows after this many ticks is named. */
+    /** The first report has 3k keys, and names the largest k of them. */
+    private static final int FIRST_KEYS_PER_NAME = 3;
+
+    /**
+     * A rising key is named from this part of the site's median count of a watched key. That is below the border where all sites
+     * have the ranked keys, and far above it where those are regional.
+     */
+    private static final double MIN_RISING_RATIO = Double.parseDouble(System.getProperty("rr", "0.35"));
+
+    /** A locator's key is rising if a tick adds this part of its count, and this multiple of its mean growth. */
+    private static final double MIN_RISING_PART = 0.25;
+
+    private static final double MIN_RISING_SPEEDUP = 1.5;
+
+    /** A key that still grows after this many ticks is named, if it grows at this part of its mean rate. */
     private static final int LONG_LIFE_TICKS = 60;
 
-    /** A key still grows if its share of the progress is this part of its share of the total. */
-    private static final double MIN_GROWTH_RATIO = 0.25;
+    private static final double MIN_LONG_LIVED_SPEED = 0.25;
 
-    /** A key with fewer events is noise, which a lost site leaves uncertain anyway. */
-    private static final int MIN_LONG_LIVED_EVENTS = 8;
+    /** A count of fewer events is noise, and shows neither a rise nor a long life. */
+    private static final int MIN_EVENT_COUNT = 8;
 
-    /** Before compression. The names then leave a tick's report within one datagram. */
+    /** Before compression. The names that can wait then leave a tick's report within one datagram. */
     private static final long MAX_UNREQUESTED_BYTES = 1200;
 
-    /** A rising key is named at once from this part of the site's usual count for a ranked key, which is this quantile of those. */
-    private static final double RANKED_RATIO = Double.parseDouble(System.getProperty("rr", "0.7"));
-
-    private static final double RANKED_QUANTILE = Double.parseDouble(System.getProperty("rq", "0.5"));
-
-    static final double TF = Double.parseDouble(System.getProperty("tf", "0.33"));
     private final long secret;
 
     /** The next handle at each of the latest ticks. */
     private final Deque<Integer> nextHandles = new ArrayDeque<>();
 
+    // Of the present report.
+    private Certificate draft = Certificate.EMPTY;
+    private Locators function;
     private boolean isNewCut;
+    private long minRisingCount;
+    private long minNamedCount;
 
     LocatorPolicy(long secret) {
         this.secret = secret;
+        function = Locators.createForCluster(secret);
     }
 
-    /** Prepares for the report that completes {@code draft}. */
-    void startReport(Certificate draft, boolean sealsNewCut) {
+    /**
+     * Prepares for the report that completes {@code newDraft}.
+     *
+     * @param newMinRisingCount from this count on a new key is rising
+     */
+    void startReport(Certificate newDraft, boolean sealsNewCut, long newMinRisingCount) {
+        draft = newDraft;
         isNewCut = sealsNewCut;
+        minRisingCount = newMinRisingCount;
+        if (function.getBitCount() != draft.limits().locatorBits()) {
+            function = new Locators(secret, draft.limits().locatorBits());
+        }
         if (sealsNewCut) {
             nextHandles.addLast(draft.nextHandle());
             if (nextHandles.size() > LONG_LIFE_TICKS) {
@@ -54,48 +78,67 @@ final class LocatorPolicy {
         }
     }
 
-    Locators createFunction(Certificate draft) {
-        return new Locators(secret, draft.limits().locatorBits());
-    }
-
-    /** Returns false if every key should have a name. An idle site's certificate may be its last, and its link is free. */
-    boolean usesLocators(Certificate draft) {
-        return draft.limits().allowsLocators() && draft.coverage().findsLocators() && !isIdle(draft);
-    }
-
-    /** Returns true if the site should name the keys of {@code entry}, whose {@link Key key} is a locator, when its link has room. */
-    boolean prefersName(Certificate draft, Entry entry) {
-        if (!usesLocators(draft)) {
-            return true;
+    /** Estimates which keys can be ranked soon. {@code counts} has that of each name in the draft, and {@code largest} is by descending count. */
+    void observeCounts(long[] counts, List<KeyCount> largest) {
+        if (!usesLocators()) {
+            return;
         }
-        double estimate = (double) draft.getEstimate(entry);
-        return nextHandles.size() == LONG_LIFE_TICKS
-                && entry.handle() < nextHandles.getFirst()
-                && estimate >= MIN_LONG_LIVED_EVENTS * entry.dispersion()
-                && FixedPointRatio.toDouble(entry.slope()) * (double) draft.coverage().total() >= MIN_GROWTH_RATIO * estimate;
-    }
-
-    /**
-     * Returns the count from which a rising key may be ranked before a plan could request its name. {@code counts} has that of
-     * each name in {@code draft}.
-     */
-    static long estimateRankedCount(Certificate draft, long[] counts, java.util.List<io.edgetopk.protocol.KeyCount> largest) {
         long[] watchedCounts = IntStream.range(0, counts.length)
                 .filter(index -> counts[index] > 0 && draft.entries().get(index).isWatched())
                 .mapToLong(index -> counts[index])
                 .sorted()
                 .toArray();
-        return watchedCounts.length == 0
-                ? (draft.entries().isEmpty() && TF > 0 && !largest.isEmpty() ? largest.get((int) (TF * largest.size())).count() + 1 : Long.MAX_VALUE)
-                : (long) (RANKED_RATIO * Math.max(2 * draft.getPlannedBorder() + 8, watchedCounts[(int) (RANKED_QUANTILE * watchedCounts.length)]));
+        if (counts.length == 0 && !largest.isEmpty()) {
+            minNamedCount = largest.get(largest.size() / FIRST_KEYS_PER_NAME).count() + 1;
+            minRisingCount = 0;
+        } else {
+            minNamedCount = watchedCounts.length == 0 ? Long.MAX_VALUE : (long) (MIN_RISING_RATIO * watchedCounts[watchedCounts.length / 2]);
+        }
+    }
+
+    Locators getFunction() {
+        return function;
+    }
+
+    /** Returns false if every key should have a name. An idle site's certificate may be its last, and its link is free. */
+    boolean usesLocators() {
+        return draft.limits().allowsLocators() && draft.coverage().findsLocators() && !isIdle();
+    }
+
+    /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
+    boolean prefersLocator(KeyCount name) {
+        return usesLocators() && name.count() < Math.max(minRisingCount, minNamedCount) && function.shortensName(name.key());
+    }
+
+    /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */
+    boolean needsNameNow(Entry entry, KeyCount name) {
+        return usesLocators() && isNewCut && name.count() >= minNamedCount && entry.isReported() && isRising(entry, name.count());
+    }
+
+    /** Returns true if much of {@code count}, that of the largest name under the locator of {@code entry}, is recent. */
+    boolean isRising(Entry entry, long count) {
+        double growth = draft.getGrowthPerTick(entry) + (double) Math.max(0, count - draft.getUpperBound(entry));
+        return count >= MIN_EVENT_COUNT * entry.dispersion()
+                && growth >= MIN_RISING_PART * count
+                && growth * draft.coverage().total() >= MIN_RISING_SPEEDUP * count * draft.progressPerTick();
+    }
+
+    /** Returns true if the site should name the key of {@code entry}, a locator, when its link has room. */
+    boolean prefersName(Entry entry) {
+        double estimate = (double) draft.getEstimate(entry);
+        boolean isLongLived = nextHandles.size() == LONG_LIFE_TICKS
+                && entry.handle() < nextHandles.getFirst()
+                && estimate >= MIN_EVENT_COUNT * entry.dispersion()
+                && FixedPointRatio.toDouble(entry.slope()) * (double) draft.coverage().total() >= MIN_LONG_LIVED_SPEED * estimate;
+        return isLongLived || !usesLocators();
     }
 
     /** Returns the most bytes of keys that a report may have if it adds such a name. A round's reply has none. */
-    long getUnrequestedBytes(Certificate draft) {
-        return !isNewCut ? 0 : isIdle(draft) ? Long.MAX_VALUE : MAX_UNREQUESTED_BYTES;
+    long getUnrequestedBytes() {
+        return !isNewCut ? 0 : isIdle() ? Long.MAX_VALUE : MAX_UNREQUESTED_BYTES;
     }
 
-    private boolean isIdle(Certificate draft) {
+    private boolean isIdle() {
         return isNewCut && draft.progressPerTick() == 0;
     }
 }

@@ -22,7 +22,11 @@ final class RankingLeader {
     private static final long MAX_EXTRA_CUT_QUEUE_MS = 1500;
 
     final RankingState state;
+    final boolean isInternal;
     final RankingPlanner planner;
+
+    /** False if every session has been sent the planner's targets, so that unchanged targets need no visit to them. */
+    boolean hasIncompletePlans;
 
     /** The sites whose report for this tick, or whose reply in this round, has not arrived. */
     private final Set<String> awaitedSites = new HashSet<>();
@@ -45,7 +49,8 @@ final class RankingLeader {
     /** True if the state has changed since the planner last ran. */
     private boolean hasChanged;
 
-    RankingLeader(RankingState state, RankingPlanner planner) {
+    RankingLeader(RankingState state, boolean isInternal, RankingPlanner planner) {
+        this.isInternal = isInternal;
         this.state = state;
         this.planner = planner;
     }
