@@ -125,11 +125,13 @@ public final class PlanBuilder {
     /** Returns the entry of each of {@link #keys}, and adds the other watched entries to {@code others}. */
     private @Nullable Entry[] findEntries(Certificate draft, List<Entry> others) {
         @Nullable Entry[] entries = new Entry[keys.size()];
+        Entry view = draft.createEntryView();
         for (int entryIndex = 0; entryIndex < draft.entries().size(); entryIndex++) {
-            Integer index = hashes.contains(draft.getKeyHash(entryIndex)) ? indexes.get(draft.getKeys().get(entryIndex)) : null;
+            view.moveTo(entryIndex);
+            Integer index = hashes.contains(draft.getKeyHash(entryIndex)) ? indexes.get(view.key()) : null;
             if (index != null) {
                 entries[index] = draft.entries().get(entryIndex);
-            } else if (draft.entries().get(entryIndex).isWatched()) {
+            } else if (view.isWatched()) {
                 others.add(draft.entries().get(entryIndex));
             }
         }
@@ -164,7 +166,8 @@ public final class PlanBuilder {
             boolean findsLocators = draft.coverage().findsLocators();
             int remainingBytes = keyByteBudget;
             for (int target = 0; target < keyTargets.length; target++) {
-                int index = entries[target] == null ? chooseKeyIndex(target, urgent ? remainingBytes : remainingBytes - keyByteBudget + MAX_REPLACED_BYTES) : target;
+                boolean mayReplace = remainingBytes > (urgent ? 0 : Math.max(0, keyByteBudget - MAX_REPLACED_BYTES));
+                int index = entries[target] == null ? chooseKeyIndex(target, mayReplace) : target;
                 Key key = keys.get(index);
                 if (entries[index] == null && rules[index] == null) {
                     if (key.isLocator() && !findsLocators) {
@@ -239,18 +242,18 @@ public final class PlanBuilder {
             }
         }
 
-        /** Returns {@code target}, for which the site has no entry, or the index of its locator. {@code nameBytes} are free for names. */
-        private int chooseKeyIndex(int target, int nameBytes) {
+        /** Returns {@code target}, for which the site has no entry, or the index of its locator. {@code mayReplace} is false if a name must wait where it can. */
+        private int chooseKeyIndex(int target, boolean mayReplace) {
             int index = locatorIndexes[target];
             Entry locator = index == NO_INDEX ? null : entries[index];
-            if (index == NO_INDEX || (locator != null && locator.isReported() && draft.getUpperBound(locator) > 0)) {
-                return target;
-            } else if (!draft.coverage().findsLocators()) {
+            if (index == NO_INDEX
+                    || !draft.coverage().findsLocators()
+                    || (locator != null && locator.isReported() && draft.getUpperBound(locator) > 0)) {
                 return target;
             } else if (targets.limits().allowsLocators()) {
                 return index;
             }
-            boolean isPostponed = locator != null && locator.isWatched() && nameBytes <= 0;
+            boolean isPostponed = locator != null && locator.isWatched() && !mayReplace;
             isComplete &= !isPostponed;
             return isPostponed ? index : target;
         }

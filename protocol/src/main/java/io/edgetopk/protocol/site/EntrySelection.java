@@ -93,7 +93,7 @@ final class EntrySelection {
         int maxNewKeys = (int) Math.max(0, Math.min(entries.getRemainingCapacity(), byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
-        policy.observeCounts(counts, found.largest().keys());
+        policy.observeLargestKeys(found.largest().keys());
         int[] locatorIndexes = IntStream.range(0, keys.size()).filter(index -> keys.get(index).isLocator()).toArray();
         var located = new LocatedNames(
                 policy.getFunction(), IntStream.of(locatorIndexes).mapToObj(keys::get).toList(), cut, found.largest(), offsets);

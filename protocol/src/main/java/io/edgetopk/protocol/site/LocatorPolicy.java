@@ -8,7 +8,6 @@ import io.edgetopk.protocol.certificate.FixedPointRatio;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Decides which keys a site states by locator, and which of those it names without a request. A locator saves the name of a key
@@ -18,12 +17,6 @@ import java.util.stream.IntStream;
 final class LocatorPolicy {
     /** The first report has 3k keys, and names the largest k of them. */
     private static final int FIRST_KEYS_PER_NAME = 3;
-
-    /**
-     * A rising key is named from this part of the site's median count of a watched key. That is below the border where all sites
-     * have the ranked keys, and far above it where those are regional.
-     */
-    private static final double MIN_RISING_RATIO = Double.parseDouble(System.getProperty("rr", "0.35"));
 
     /** A locator's key is rising if a tick adds this part of its count, and this multiple of its mean growth. */
     private static final double MIN_RISING_PART = 0.25;
@@ -50,8 +43,8 @@ final class LocatorPolicy {
     private Certificate draft = Certificate.EMPTY;
     private Locators function;
     private boolean isNewCut;
-    private long minRisingCount;
     private long minNamedCount;
+    private boolean namesRisingKeys;
 
     LocatorPolicy(long secret) {
         this.secret = secret;
@@ -59,14 +52,16 @@ final class LocatorPolicy {
     }
 
     /**
-     * Prepares for the report that completes {@code newDraft}.
+     * Prepares for the report that completes {@code newDraft}. A key that rises at all sites is ranked without a round, but only by
+     * name. One that rises in a region needs a round anyway, for its count elsewhere, and that can request its name.
      *
-     * @param newMinRisingCount from this count on a new key is rising
+     * @param minRisingCount from this count on a new key is rising
      */
-    void startReport(Certificate newDraft, boolean sealsNewCut, long newMinRisingCount) {
+    void startReport(Certificate newDraft, boolean sealsNewCut, long minRisingCount) {
         draft = newDraft;
         isNewCut = sealsNewCut;
-        minRisingCount = newMinRisingCount;
+        namesRisingKeys = usesLocators() && sealsNewCut && !areWatchedKeysRegional();
+        minNamedCount = namesRisingKeys ? minRisingCount : Long.MAX_VALUE;
         if (function.getBitCount() != draft.limits().locatorBits()) {
             function = new Locators(secret, draft.limits().locatorBits());
         }
@@ -78,21 +73,10 @@ final class LocatorPolicy {
         }
     }
 
-    /** Estimates which keys can be ranked soon. {@code counts} has that of each name in the draft, and {@code largest} is by descending count. */
-    void observeCounts(long[] counts, List<KeyCount> largest) {
-        if (!usesLocators()) {
-            return;
-        }
-        long[] watchedCounts = IntStream.range(0, counts.length)
-                .filter(index -> counts[index] > 0 && draft.entries().get(index).isWatched())
-                .mapToLong(index -> counts[index])
-                .sorted()
-                .toArray();
-        if (counts.length == 0 && !largest.isEmpty()) {
+    /** Without entries there is no history, so the order decides. {@code largest} has the keys above the border, by descending count. */
+    void observeLargestKeys(List<KeyCount> largest) {
+        if (draft.entries().isEmpty() && !largest.isEmpty()) {
             minNamedCount = largest.get(largest.size() / FIRST_KEYS_PER_NAME).count() + 1;
-            minRisingCount = 0;
-        } else {
-            minNamedCount = watchedCounts.length == 0 ? Long.MAX_VALUE : (long) (MIN_RISING_RATIO * watchedCounts[watchedCounts.length / 2]);
         }
     }
 
@@ -107,12 +91,12 @@ final class LocatorPolicy {
 
     /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
     boolean prefersLocator(KeyCount name) {
-        return usesLocators() && name.count() < Math.max(minRisingCount, minNamedCount) && function.shortensName(name.key());
+        return usesLocators() && name.count() < minNamedCount && function.shortensName(name.key());
     }
 
     /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */
     boolean needsNameNow(Entry entry, KeyCount name) {
-        return usesLocators() && isNewCut && name.count() >= minNamedCount && entry.isReported() && isRising(entry, name.count());
+        return namesRisingKeys && entry.isReported() && isRising(entry, name.count());
     }
 
     /** Returns true if much of {@code count}, that of the largest name under the locator of {@code entry}, is recent. */
@@ -136,6 +120,18 @@ final class LocatorPolicy {
     /** Returns the most bytes of keys that a report may have if it adds such a name. A round's reply has none. */
     long getUnrequestedBytes() {
         return !isNewCut ? 0 : isIdle() ? Long.MAX_VALUE : MAX_UNREQUESTED_BYTES;
+    }
+
+    /** Returns true if this site has no events for most watched keys. */
+    private boolean areWatchedKeysRegional() {
+        int balance = 0;
+        Entry entry = draft.createEntryView();
+        for (int index = 0; index < draft.entries().size(); index++) {
+            if (entry.moveTo(index).isWatched() && entry.isReported()) {
+                balance += draft.getEstimate(entry) == 0 ? 1 : -1;
+            }
+        }
+        return balance > 0;
     }
 
     private boolean isIdle() {

@@ -121,7 +121,8 @@ final class RankingPlanner {
         Map<Key, Targets.Target> watchList = new LinkedHashMap<>();
         keys.forEach(key -> watchList.put(key, new Targets.Target(SlackLevel.EXACT, null, 0)));
         Limits limits = scope.sites().get(0).getCertificate().limits();
-        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of()));
+        Set<Key> locators = keys.stream().filter(Key::isLocator).collect(Collectors.toSet());
+        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of(), locators), ranking.getLocators());
         return new Decision(roundBuilder, /* isChanged= */ false, /* isUrgent= */ true, keys, /* isAdditive= */ true);
     }
 
