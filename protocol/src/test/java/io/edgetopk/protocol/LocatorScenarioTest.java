@@ -13,12 +13,13 @@ import org.junit.jupiter.api.Test;
 /** Which names cross a link. Each of three sites has keys of its own, and the first site has all ranked ones. */
 class LocatorScenarioTest {
     private static final int K = 4;
-    private static final int KEYS_PER_SITE = 10;
+    private static final int KEYS_PER_SITE = 14;
     private static final Locators LOCATORS = Locators.createForCluster(TestCluster.CLUSTER_ID);
 
     private final TestCluster cluster = new TestCluster(3, new CoordinatorSettings(K, false, 100_000));
     private final TestSite first = cluster.sites.get(0);
     private final TestSite second = cluster.sites.get(1);
+    private final Key smallKey = createKey(second, 5);
 
     @BeforeEach
     void startTraffic() {
@@ -26,13 +27,13 @@ class LocatorScenarioTest {
     }
 
     @Test
-    void onlyRankedKeysAreNamedAndOnlyAtTheirSite() {
+    void siteNamesOnlyItsLargestKeysAndTheRankedOnesThatItHas() {
         assertThat(cluster.getAnswer().status()).isEqualTo(Answer.Status.LIVE);
         assertThat(cluster.getAnswer().ranking()).hasSize(K);
         assertThat(listNames(first)).containsExactlyInAnyOrderElementsOf(createKeys(first, K));
-        assertThat(listNames(second)).isEmpty();
+        assertThat(listNames(second)).containsExactlyInAnyOrderElementsOf(createKeys(second, K));
         assertThat(getCertificate(second).getKeys())
-                .contains(LOCATORS.computeLocator(createKey(second, 0)), LOCATORS.computeLocator(createKey(first, 0)));
+                .contains(LOCATORS.computeLocator(smallKey), LOCATORS.computeLocator(createKey(first, 0)));
     }
 
     @Test
@@ -40,15 +41,15 @@ class LocatorScenarioTest {
         second.add(createKey(first, 0).toString(), 1);
         runTraffic(2);
 
-        assertThat(listNames(second)).containsExactly(createKey(first, 0));
+        assertThat(listNames(second)).contains(createKey(first, 0)).doesNotContain(createKey(first, 1));
     }
 
     @Test
     void keyThatRisesAtOnceIsRankedWithinTwoSeconds() {
-        second.add(createKey(second, 3).toString(), 1_000_000);
+        second.add(smallKey.toString(), 1_000_000);
         runTraffic(2);
 
-        assertThat(cluster.getAnswer().ranking().get(0).key()).isEqualTo(createKey(second, 3));
+        assertThat(cluster.getAnswer().ranking().get(0).key()).isEqualTo(smallKey);
     }
 
     @Test
@@ -58,29 +59,31 @@ class LocatorScenarioTest {
 
         assertThat(cluster.getAnswer().status()).isEqualTo(Answer.Status.LIVE);
         cluster.sites.forEach(site -> assertThat(getCertificate(site).getKeys()).noneMatch(Key::isLocator));
-        assertThat(listNames(second)).containsAll(createKeys(first, K)).contains(createKey(second, 0));
+        assertThat(listNames(second)).containsAll(createKeys(first, K)).contains(smallKey);
     }
 
     @Test
     void idleSiteNamesItsKeys() {
         cluster.runFor(5000);
 
-        assertThat(listNames(second)).contains(createKey(second, 0), createKey(second, 1));
+        assertThat(listNames(second)).contains(smallKey);
     }
 
     @Test
     void longLivedKeyIsNamedWhileLocatorsLast() {
         for (int step = 0; step < 100; step++) {
-            cluster.sites.forEach(site -> site.add("/videos/" + site.id + "/short-lived/" + step, 160L * cluster.getNowMs() / 1000));
+            for (TestSite site : cluster.sites) {
+                site.add("/videos/" + site.id + "/short-lived/" + step, 160L * cluster.getNowMs() / 1000);
+            }
             runTraffic(1);
         }
 
         assertThat(getCertificate(second).limits().allowsLocators()).isTrue();
-        assertThat(listNames(second)).contains(createKey(second, 0));
+        assertThat(listNames(second)).contains(smallKey);
     }
 
     @Test
-    void locatorsEndWhereTheySaveNothing() {
+    void locatorsPauseWhereTheySaveNothing() {
         runTraffic(150);
 
         assertThat(getCertificate(second).limits().allowsLocators()).isFalse();
@@ -103,13 +106,15 @@ class LocatorScenarioTest {
 
     @Test
     void lostSitesLocatorBoundsAKeyOnlyFromAbove() {
-        Key key = createKey(second, 0);
+        Key key = smallKey;
         long upperBound = getCertificate(second).getUnnamedBound(key, LOCATORS);
         cluster.disconnect(second);
         runTraffic(2);
         long kthCount = cluster.getReachableAnswer().ranking().get(K - 1).countMax();
         cluster.runFor(2000);
-        first.add(key.toString(), cluster.getReachableAnswer().ranking().get(K - 1).countMax() - upperBound / 2);
+        first.add(
+                key.toString(),
+                cluster.getReachableAnswer().ranking().get(K - 1).countMax() - upperBound / 2);
         cluster.runFor(4000);
 
         assertThat(upperBound).isBetween(1L, kthCount);
@@ -123,7 +128,9 @@ class LocatorScenarioTest {
         for (int step = 0; step < 2 * seconds; step++) {
             for (TestSite site : cluster.sites) {
                 for (int index = 0; index < KEYS_PER_SITE; index++) {
-                    site.add(createKey(site, index).toString(), site == first && index < K ? 500 - 50 * index : 110 - 4 * index);
+                    site.add(
+                            createKey(site, index).toString(),
+                            site == first && index < K ? 500 - 50 * index : 110 - 4 * index);
                 }
             }
             cluster.runFor(500);
@@ -131,7 +138,9 @@ class LocatorScenarioTest {
     }
 
     private List<Key> listNames(TestSite site) {
-        return getCertificate(site).getKeys().stream().filter(key -> !key.isLocator()).toList();
+        return getCertificate(site).getKeys().stream()
+                .filter(key -> !key.isLocator())
+                .toList();
     }
 
     private Certificate getCertificate(TestSite site) {
@@ -139,7 +148,9 @@ class LocatorScenarioTest {
     }
 
     private static List<Key> createKeys(TestSite site, int keyCount) {
-        return IntStream.range(0, keyCount).mapToObj(index -> createKey(site, index)).toList();
+        return IntStream.range(0, keyCount)
+                .mapToObj(index -> createKey(site, index))
+                .toList();
     }
 
     private static Key createKey(TestSite site, int index) {

@@ -99,7 +99,11 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous, 
     public LocatedKeys findByLocators(Locators function, List<Key> locators) {
         Set<Key> locatorSet = Set.copyOf(locators);
         return findsLocators
-                ? new LocatedKeys(streamAbove(0).filter(key -> locatorSet.contains(function.computeLocator(key.key()))).toList(), 0)
+                ? new LocatedKeys(
+                        streamAbove(0)
+                                .filter(key -> locatorSet.contains(function.computeLocator(key.key())))
+                                .toList(),
+                        0)
                 : Cut.super.findByLocators(function, locators);
     }
 

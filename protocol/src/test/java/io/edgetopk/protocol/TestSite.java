@@ -277,7 +277,8 @@ final class TestSite implements SiteLog, JournalStore {
                         sources.stream()
                                 .map(merged -> new Coverage.MergedLog(merged.logId, 1, merged.getWatermark()))
                                 .toList()),
-                null, findsLocators);
+                null,
+                findsLocators);
     }
 
     @Override

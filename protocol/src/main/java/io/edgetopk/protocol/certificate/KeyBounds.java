@@ -98,7 +98,8 @@ final class KeyBounds {
 
     /** Returns about what {@link #findKthLowerBound} would be if the sites named their keys. It is no bound. */
     long estimateKthLowerBound(int k) {
-        return findKthLargest(k, id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? getEstimate(id) : sums.getLower(id));
+        return findKthLargest(
+                k, id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? getEstimate(id) : sums.getLower(id));
     }
 
     /** Returns true if a part of the key's estimate may be in the entries of a locator. */

@@ -12,7 +12,6 @@ import io.edgetopk.protocol.Locators;
  * @param dormancyThreshold with more units than this, the site makes keys without events dormant; 0 for never
  * @param precisionBits if not 0, a reported sum of weights is rounded to this many significant bits
  * @param locatorBits the width of the cluster's locators
- * @param allowsLocators false if the site should state every key by name
  */
 public record Limits(
         long borderShare,
@@ -21,7 +20,7 @@ public record Limits(
         int dormancyThreshold,
         int precisionBits,
         int locatorBits,
-        boolean allowsLocators) {
+        LocatorMode locatorMode) {
 
     /** About what an entry takes in memory apart from its key. */
     public static final int BYTES_PER_UNIT = 128;
@@ -49,20 +48,24 @@ public record Limits(
 
     /** Creates limits without locators. */
     public Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
-        this(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, Locators.MAX_BIT_COUNT, false);
+        this(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, Locators.MAX_BIT_COUNT, LocatorMode.OFF);
     }
 
-    public Limits withLocators(int bitCount, boolean areAllowed) {
-        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, bitCount, areAllowed);
+    public Limits withLocators(int bitCount, LocatorMode mode) {
+        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, bitCount, mode);
+    }
+
+    public boolean allowsLocators() {
+        return locatorMode == LocatorMode.ON;
     }
 
     public Limits withPrecision(int newPrecisionBits) {
         return new Limits(
-                borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits, locatorBits, allowsLocators);
+                borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits, locatorBits, locatorMode);
     }
 
     public Limits withoutHeldCut() {
-        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits, locatorBits, allowsLocators);
+        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits, locatorBits, locatorMode);
     }
 
     /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */

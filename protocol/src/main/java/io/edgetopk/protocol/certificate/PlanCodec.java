@@ -93,7 +93,7 @@ public final class PlanCodec {
         writer.writeUnsigned(limits.dormancyThreshold());
         writer.writeUnsigned(limits.precisionBits());
         writer.writeUnsigned((long) Locators.MAX_BIT_COUNT - limits.locatorBits());
-        writer.writeBoolean(limits.allowsLocators());
+        writer.writeEnum(limits.locatorMode());
     }
 
     static Limits readLimits(BitReader reader) {
@@ -104,7 +104,7 @@ public final class PlanCodec {
                 reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY),
                 reader.readInt("precisionBits", 0, Limits.MAX_PRECISION_BITS),
                 Locators.MAX_BIT_COUNT - reader.readInt("unused locator bits", 0, Locators.MAX_BIT_COUNT - 1),
-                reader.readBoolean());
+                reader.readEnum(LocatorMode.class));
     }
 
     static void writeRule(BitWriter writer, Rule rule, int reference) {

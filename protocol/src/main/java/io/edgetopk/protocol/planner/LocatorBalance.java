@@ -47,11 +47,14 @@ final class LocatorBalance {
 
     /** Counts the entries that are new since the previous call. {@code usesLocators} is true if they could be locators. */
     void update(PlannerInput input, boolean usesLocators) {
-        List<Certificate> certificates = input.sites().stream().map(PlannerInput.Site::certificate).toList();
+        List<Certificate> certificates =
+                input.sites().stream().map(PlannerInput.Site::certificate).toList();
         if (updatedAtMs == Long.MIN_VALUE) {
             // A new leader keeps the choice of its predecessor.
-            boolean haveEnded = certificates.stream().anyMatch(certificate -> !certificate.getKeys().isEmpty())
-                    && certificates.stream().noneMatch(certificate -> certificate.limits().allowsLocators());
+            boolean haveEnded = certificates.stream()
+                            .anyMatch(certificate -> !certificate.getKeys().isEmpty())
+                    && certificates.stream()
+                            .noneMatch(certificate -> certificate.limits().allowsLocators());
             balanceBytes = haveEnded ? 0 : INITIAL_BYTES;
             updatedAtMs = input.nowMs();
             positiveAtMs = input.nowMs();
@@ -79,8 +82,12 @@ final class LocatorBalance {
                     - LOST_BYTES * nameCount
                     - MIN_SAVED_BYTES_PER_TICK * ticks;
         }
-        boolean isYoung = input.getReachableTotal() == 0 || (input.getAgeTicks() > 0 && input.getAgeTicks() <= MAX_YOUNG_TICKS);
-        if (isYoung || (!isPositive() && recentKeyCount >= MEMORY_TICKS && input.nowMs() - RETRY_INTERVAL_MS >= positiveAtMs)) {
+        boolean isYoung =
+                input.getReachableTotal() == 0 || (input.getAgeTicks() > 0 && input.getAgeTicks() <= MAX_YOUNG_TICKS);
+        if (isYoung
+                || (!isPositive()
+                        && recentKeyCount >= MEMORY_TICKS
+                        && input.nowMs() - RETRY_INTERVAL_MS >= positiveAtMs)) {
             balanceBytes = Math.max(balanceBytes, INITIAL_BYTES);
         }
         positiveAtMs = isPositive() ? input.nowMs() : positiveAtMs;

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
@@ -37,6 +38,9 @@ public final class NamingPolicy {
 
     private static final double RESUMED_NAMED_SHARE = 0.5;
 
+    /** Below this k-th count, any new key may be ranked, and no name wins a tie against a locator. They start again at twice that. */
+    private static final long MIN_KTH_COUNT = 3;
+
     /** A key can have both entries at one site. So locators end at this part of the capacity, and start again below half of it. */
     private static final double MAX_CAPACITY_SHARE = 0.5;
 
@@ -59,7 +63,9 @@ public final class NamingPolicy {
         Set<Key> stillNeeded = new HashSet<>();
         for (Bounds bounds : input.reachableResult().candidates()) {
             Key locator = function.computeLocator(bounds.key());
-            Target target = completed.markedLocators().contains(locator) ? completed.watchList().get(locator) : null;
+            Target target = completed.markedLocators().contains(locator)
+                    ? completed.watchList().get(locator)
+                    : null;
             if (target != null && bounds.key().isLocator()) {
                 stillNeeded.add(locator);
             } else if (target != null && !completed.watchList().containsKey(bounds.key()) && replaced.add(locator)) {
@@ -76,7 +82,7 @@ public final class NamingPolicy {
 
     /** Returns {@code targets}, which {@code planner} has chosen for {@code input}, with the limits and the marks of locators. */
     public Targets completeTargets(PlannerInput input, Planner planner, Targets targets, Locators function) {
-        Limits limits = targets.limits().withLocators(function.getBitCount(), allowsLocators(input, targets.limits()));
+        Limits limits = targets.limits().withLocators(function.getBitCount(), chooseMode(input, targets.limits()));
         Map<Key, Trend> trends = planner.getTrends();
         if (targets.equals(planned) && limits.equals(completed.limits())) {
             if (completed.markedLocators().containsAll(findLocatorsToName(input, trends, 1))) {
@@ -92,7 +98,7 @@ public final class NamingPolicy {
         completed.markedLocators().stream()
                 .filter(locator -> keepsList || targets.watchList().containsKey(locator))
                 .forEach(marks::add);
-        if (!limits.allowsLocators()) {
+        if (limits.locatorMode() == LocatorMode.OFF) {
             targets.watchList().keySet().stream().filter(Key::isLocator).forEach(marks::add);
         }
         planned = targets;
@@ -116,20 +122,27 @@ public final class NamingPolicy {
      * Only names become dormant. And while one site cannot find its keys by locator, a key that is known only by that would need
      * two rounds: one for its name, and one for its count at that site.
      */
-    private boolean allowsLocators(PlannerInput input, Limits limits) {
-        if (limits.dormancyThreshold() > 0 || input.dormantKeyCount() > 0 || !balance.isPositive()
-        ) {
-            return false;
+    private LocatorMode chooseMode(PlannerInput input, Limits limits) {
+        boolean cannotFind = input.getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.planEpoch() > 0 && !certificate.coverage().findsLocators());
+        if (cannotFind || limits.dormancyThreshold() > 0 || input.dormantKeyCount() > 0) {
+            return LocatorMode.OFF;
         }
+        return balance.isPositive() && suitsLocators(input) ? LocatorMode.ON : LocatorMode.PAUSED;
+    }
+
+    private boolean suitsLocators(PlannerInput input) {
         boolean wereAllowed = completed.limits().allowsLocators();
         double maxUnits = MAX_CAPACITY_SHARE * input.maxSiteCapacity() / (wereAllowed ? 1 : 2);
-        for (Certificate certificate : input.getReachableCertificates()) {
-            boolean hasReported = certificate.planEpoch() > 0;
-            if ((hasReported && !certificate.coverage().findsLocators()) || certificate.getCapacityUnits() > maxUnits) {
-                return false;
-            }
+        if (input.getReachableCertificates().stream().anyMatch(certificate -> certificate.getCapacityUnits() > maxUnits)) {
+            return false;
         }
         VerificationResult result = input.reachableResult();
+        if (result.candidates().isEmpty()) {
+            return true;
+        } else if (result.getKthEstimate() < MIN_KTH_COUNT * (wereAllowed ? 1 : 2)) {
+            return false;
+        }
         long namedCount = result.candidates().stream()
                 .filter(bounds -> bounds.estimate() >= MARK_RATIO * result.getKthEstimate())
                 .count();
@@ -158,7 +171,8 @@ public final class NamingPolicy {
             for (Bounds bounds : candidates) {
                 Key key = bounds.key();
                 if (key.isLocator()
-                        && ((result.unprovedKeys().contains(key) && completed.watchList().containsKey(key))
+                        && ((result.unprovedKeys().contains(key)
+                                        && completed.watchList().containsKey(key))
                                 || projection.estimateCount(bounds) + projection.estimateMargin(bounds) >= minCount)) {
                     locators.add(key);
                 }
@@ -172,14 +186,18 @@ public final class NamingPolicy {
         /** Takes half of the borders of the sites that do not track the key. */
         double estimateCount(Bounds bounds) {
             Trend trend = trends.get(bounds.key());
-            return bounds.estimate() / 2.0 + bounds.upper() / 2.0 + ticks * (trend == null ? bounds.estimate() / ageTicks : trend.growth);
+            return bounds.estimate() / 2.0
+                    + bounds.upper() / 2.0
+                    + ticks * (trend == null ? bounds.estimate() / ageTicks : trend.growth);
         }
 
         /** A site's first event of a key has no slope, so the noise is at least that of the mean rate. */
         double estimateMargin(Bounds bounds) {
             Trend trend = trends.get(bounds.key());
             return MARK_DEVIATIONS
-                    * Math.max(Math.sqrt(ticks * (bounds.estimate() / ageTicks)), trend == null ? 0 : trend.getUncertainty(ticks, 0, 0));
+                    * Math.max(
+                            Math.sqrt(ticks * (bounds.estimate() / ageTicks)),
+                            trend == null ? 0 : trend.getUncertainty(ticks, 0, 0));
         }
     }
 }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.Plan.Assignment;
 import io.edgetopk.protocol.certificate.Rule;
@@ -64,7 +65,9 @@ public final class PlanBuilder {
                 .mapToInt(target -> indexes.getOrDefault(target.predecessor(), NO_INDEX))
                 .toArray();
         locatorIndexes = targets.watchList().keySet().stream()
-                .mapToInt(key -> !key.isLocator() && function.shortensName(key) ? addKey(function.computeLocator(key)) : NO_INDEX)
+                .mapToInt(key -> !key.isLocator() && function.shortensName(key)
+                        ? addKey(function.computeLocator(key))
+                        : NO_INDEX)
                 .toArray();
     }
 
@@ -105,13 +108,15 @@ public final class PlanBuilder {
         plan.releaseKeys();
         List<Key> newKeys = plan.assignReferences();
         plan.assignRules(unprovedKeys);
-        if (plan.assignments.size() == plan.replacedLocatorCount && targets.limits().equals(draft.limits())) {
+        if (plan.assignments.size() == plan.replacedLocatorCount
+                && targets.limits().equals(draft.limits())) {
             plan.assignments.clear(); // Their entries cost nothing, so they can wait for a message.
         }
         plan.assignments.sort(Comparator.comparingInt(Assignment::reference));
         Limits limits = targets.limits();
         return new Delta(
-                new Plan(urgent, limits.equals(draft.limits()) ? null : limits, newKeys, plan.assignments), plan.isComplete);
+                new Plan(urgent, limits.equals(draft.limits()) ? null : limits, newKeys, plan.assignments),
+                plan.isComplete);
     }
 
     private int addKey(Key key) {
@@ -178,7 +183,10 @@ public final class PlanBuilder {
                     }
                     remainingBytes -= key.getLength();
                 }
-                watchKey(index, keyTargets[target].guard(), index != target || targets.markedLocators().contains(key));
+                watchKey(
+                        index,
+                        keyTargets[target].guard(),
+                        index != target || targets.markedLocators().contains(key));
             }
         }
 
@@ -230,7 +238,9 @@ public final class PlanBuilder {
                     continue;
                 }
                 int predecessor = keys.get(index).isLocator() ? NO_INDEX : predecessorIndexes[index];
-                if (predecessor != NO_INDEX && references[predecessor] != NO_REFERENCE && !keys.get(predecessor).isLocator()) {
+                if (predecessor != NO_INDEX
+                        && references[predecessor] != NO_REFERENCE
+                        && !keys.get(predecessor).isLocator()) {
                     rule = new Rule(rule.guard(), references[predecessor], keyTargets[index].slack());
                 }
                 Entry entry = entries[index];
@@ -253,9 +263,10 @@ public final class PlanBuilder {
             } else if (targets.limits().allowsLocators()) {
                 return index;
             }
-            boolean isPostponed = locator != null && locator.isWatched() && !mayReplace;
-            isComplete &= !isPostponed;
-            return isPostponed ? index : target;
+            boolean isOff = targets.limits().locatorMode() == LocatorMode.OFF;
+            boolean isKept = locator != null && locator.isWatched() && !(isOff && mayReplace);
+            isComplete &= !(isKept && isOff);
+            return isKept ? index : target;
         }
 
         /** Several targets can share a locator, which then gets the narrowest of their guards. */

@@ -131,11 +131,14 @@ final class TrendTracker {
     private static void addLocators(PlannerInput input, Map<Trend, Trend> locatorTrends, int siteCount) {
         Map<Key, Long> estimates = new HashMap<>();
         if (!locatorTrends.isEmpty()) {
-            input.reachableResult().candidates().forEach(bounds -> estimates.put(bounds.key(), bounds.estimate() - bounds.dormantTotal()));
+            input.reachableResult()
+                    .candidates()
+                    .forEach(bounds -> estimates.put(bounds.key(), bounds.estimate() - bounds.dormantTotal()));
         }
         locatorTrends.forEach((trend, locator) -> {
             Long estimate = estimates.get(trend.key);
-            double share = estimate == null || locator.estimate == 0 ? 1 : (estimate - trend.estimate) / locator.estimate;
+            double share =
+                    estimate == null || locator.estimate == 0 ? 1 : (estimate - trend.estimate) / locator.estimate;
             trend.addLocator(locator, Math.max(0, Math.min(1, share)), siteCount);
         });
     }

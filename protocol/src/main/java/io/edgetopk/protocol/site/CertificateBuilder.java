@@ -133,7 +133,8 @@ public final class CertificateBuilder {
         DormantOffsets offsets = latest.offsets();
         long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         locators.startReport(draft, elapsedTicks > 0, minRisingCount);
-        EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, locators, budget, dormancy.getReservedUnits());
+        EntrySelection selection =
+                new EntrySelection(draft, offsets, cut, finder, locators, budget, dormancy.getReservedUnits());
         dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
         hasDeferredKeys = selection.hasDeferredKeys;
         hasWaitingNames = selection.locators.hasWaitingNames;
@@ -166,8 +167,12 @@ public final class CertificateBuilder {
                 reactivationCount++;
             }
             Entry previous = selection.locators.findPreviousEntry(added.key());
-            boolean rising = offset != DormantOffsets.NONE || (previous == null ? added.count() >= minRisingCount : locators.isRising(previous, added.count()));
-            addedKeys.add(new AddedKey(added.key(), added.count(), rising, selection.locators.watchedNames.contains(added.key())));
+            boolean rising = offset != DormantOffsets.NONE
+                    || (previous == null
+                            ? added.count() >= minRisingCount
+                            : locators.isRising(previous, added.count()));
+            addedKeys.add(new AddedKey(
+                    added.key(), added.count(), rising, selection.locators.watchedNames.contains(added.key())));
         }
         dormancy.recordAddedKeys(reactivationCount, addedKeys.size() - reactivationCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
@@ -192,7 +197,9 @@ public final class CertificateBuilder {
         return keys.stream()
                 .sorted(Comparator.comparingLong(KeyCount::count)
                         .reversed()
-                        .thenComparingLong(key -> key.key().isLocator() ? Integer.toUnsignedLong(key.key().getLocatorValue()) : -1))
+                        .thenComparingLong(key -> key.key().isLocator()
+                                ? Integer.toUnsignedLong(key.key().getLocatorValue())
+                                : -1))
                 .toList();
     }
 
@@ -211,8 +218,10 @@ public final class CertificateBuilder {
             double unexpired = untrackedTotal * (1 - FixedPointRatio.toDouble(draft.expiredShare()));
             untrackedGrowth = (total - unexpired) / Math.max(1, elapsedTicks);
         }
-        untrackedTotal =
-                total - selection.entries.addedKeys.stream().mapToLong(KeyCount::count).sum();
+        untrackedTotal = total
+                - selection.entries.addedKeys.stream()
+                        .mapToLong(KeyCount::count)
+                        .sum();
     }
 
     /** With a planned border of 0 every key must be sent, and none that waits has more than {@code raisedBorder}. */

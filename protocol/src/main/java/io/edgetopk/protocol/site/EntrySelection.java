@@ -2,21 +2,14 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
-import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,13 +83,20 @@ final class EntrySelection {
         counts = readNamedCounts(keys, cut);
         retainRequiredEntries();
         selectDeactivatedEntries(reservedUnits);
-        int maxNewKeys = (int) Math.max(0, Math.min(entries.getRemainingCapacity(), byteBudget / BYTES_PER_ADDED_COUNT + 1));
+        int maxNewKeys =
+                (int) Math.max(0, Math.min(entries.getRemainingCapacity(), byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
-        policy.observeLargestKeys(found.largest().keys());
-        int[] locatorIndexes = IntStream.range(0, keys.size()).filter(index -> keys.get(index).isLocator()).toArray();
+        policy.observeLargestKeys(found.largest());
+        int[] locatorIndexes = IntStream.range(0, keys.size())
+                .filter(index -> keys.get(index).isLocator())
+                .toArray();
         var located = new LocatedNames(
-                policy.getFunction(), IntStream.of(locatorIndexes).mapToObj(keys::get).toList(), cut, found.largest(), offsets);
+                policy.getFunction(),
+                IntStream.of(locatorIndexes).mapToObj(keys::get).toList(),
+                cut,
+                found.largest(),
+                offsets);
         locators = new LocatorSelection(draft, entries, policy, locatorIndexes, located);
         locators.addRequestedNames();
         reactivateKeys(found.exceedingKeys());
@@ -108,7 +108,8 @@ final class EntrySelection {
 
     /** Returns the count of each name in {@code keys}, and 0 for each locator. */
     private static long[] readNamedCounts(List<Key> keys, Cut cut) {
-        long[] namedCounts = cut.getCounts(keys.stream().filter(key -> !key.isLocator()).toList());
+        long[] namedCounts =
+                cut.getCounts(keys.stream().filter(key -> !key.isLocator()).toList());
         long[] allCounts = new long[keys.size()];
         for (int index = 0, position = 0; index < allCounts.length; index++) {
             allCounts[index] = keys.get(index).isLocator() ? 0 : namedCounts[position++];
@@ -139,7 +140,9 @@ final class EntrySelection {
                 index = entries.retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isInactive(entry, counts[index]);
-            if (entry.isReported() && !entry.key().isLocator() && (isSurplus || entry.getRule().isDormant())) {
+            if (entry.isReported()
+                    && !entry.key().isLocator()
+                    && (isSurplus || entry.getRule().isDormant())) {
                 entries.deactivated.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }
@@ -173,7 +176,9 @@ final class EntrySelection {
         int remainingKeys = maxLargeKeys;
         for (KeyCount key : keys) {
             boolean isDeferred = remainingKeys-- == 0
-                    || (isDeferrable(key) && entries.getRemainingBytes() <= minBytesForDeferrableKey && locators.findEntryIndex(key.key()) == null);
+                    || (isDeferrable(key)
+                            && entries.getRemainingBytes() <= minBytesForDeferrableKey
+                            && locators.findEntryIndex(key.key()) == null);
             if (key.count() <= draft.getPlannedBorder() || isDeferred || !locators.tryTrack(key)) {
                 omittedCount = key.count();
                 hasDeferredKeys = isDeferred && dormantExcess == 0;
@@ -189,7 +194,9 @@ final class EntrySelection {
 
     /** The border covers the remaining entries, so each of them may stay or go. */
     private void retainKeysNearBorder() {
-        for (int index = entries.retained.nextClearBit(0); index < counts.length; index = entries.retained.nextClearBit(index + 1)) {
+        for (int index = entries.retained.nextClearBit(0);
+                index < counts.length;
+                index = entries.retained.nextClearBit(index + 1)) {
             if (isNearBorder(index)) {
                 entries.tryRetain(index);
             }

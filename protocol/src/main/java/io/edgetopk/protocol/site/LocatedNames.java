@@ -27,8 +27,8 @@ final class LocatedNames {
             return;
         }
         LocatedKeys located = cut.findByLocators(function, locators);
-        maxUnknownCount = Math.min(
-                cut.getCoverage().total(), Math.min(located.maxOmittedCount(), largest.maxOmittedCount()));
+        maxUnknownCount =
+                Math.min(cut.getCoverage().total(), Math.min(located.maxOmittedCount(), largest.maxOmittedCount()));
         locators.forEach(locator -> namesByLocator.put(locator, new ArrayList<>(1)));
         Set<Key> addedNames = new HashSet<>();
         Stream.concat(located.keys().stream(), located.maxOmittedCount() > 0 ? largest.keys().stream() : Stream.empty())

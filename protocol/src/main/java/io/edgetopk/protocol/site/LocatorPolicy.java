@@ -5,9 +5,10 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
+import io.edgetopk.protocol.certificate.LocatorMode;
+import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * Decides which keys a site states by locator, and which of those it names without a request. A locator saves the name of a key
@@ -60,7 +61,7 @@ final class LocatorPolicy {
     void startReport(Certificate newDraft, boolean sealsNewCut, long minRisingCount) {
         draft = newDraft;
         isNewCut = sealsNewCut;
-        namesRisingKeys = usesLocators() && sealsNewCut && !areWatchedKeysRegional();
+        namesRisingKeys = keepsLocators() && sealsNewCut && !areWatchedKeysRegional();
         minNamedCount = namesRisingKeys ? minRisingCount : Long.MAX_VALUE;
         if (function.getBitCount() != draft.limits().locatorBits()) {
             function = new Locators(secret, draft.limits().locatorBits());
@@ -73,10 +74,11 @@ final class LocatorPolicy {
         }
     }
 
-    /** Without entries there is no history, so the order decides. {@code largest} has the keys above the border, by descending count. */
-    void observeLargestKeys(List<KeyCount> largest) {
-        if (draft.entries().isEmpty() && !largest.isEmpty()) {
-            minNamedCount = largest.get(largest.size() / FIRST_KEYS_PER_NAME).count() + 1;
+    /** Without entries there is no history, so the order decides. Names alone need no round if they all fit, or if a tie reaches from rank k beyond them. */
+    void observeLargestKeys(LargestKeys largest) {
+        if (draft.entries().isEmpty() && !largest.keys().isEmpty()) {
+            long kthCount = largest.keys().get(largest.keys().size() / FIRST_KEYS_PER_NAME).count();
+            minNamedCount = largest.maxOmittedCount() == 0 || largest.maxOmittedCount() == kthCount ? 0 : kthCount + 1;
         }
     }
 
@@ -85,13 +87,13 @@ final class LocatorPolicy {
     }
 
     /** Returns false if every key should have a name. An idle site's certificate may be its last, and its link is free. */
-    boolean usesLocators() {
-        return draft.limits().allowsLocators() && draft.coverage().findsLocators() && !isIdle();
+    boolean keepsLocators() {
+        return draft.limits().locatorMode() != LocatorMode.OFF && draft.coverage().findsLocators() && !isIdle();
     }
 
     /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
     boolean prefersLocator(KeyCount name) {
-        return usesLocators() && name.count() < minNamedCount && function.shortensName(name.key());
+        return draft.limits().allowsLocators() && keepsLocators() && name.count() < minNamedCount && function.shortensName(name.key());
     }
 
     /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */
@@ -113,8 +115,10 @@ final class LocatorPolicy {
         boolean isLongLived = nextHandles.size() == LONG_LIFE_TICKS
                 && entry.handle() < nextHandles.getFirst()
                 && estimate >= MIN_EVENT_COUNT * entry.dispersion()
-                && FixedPointRatio.toDouble(entry.slope()) * (double) draft.coverage().total() >= MIN_LONG_LIVED_SPEED * estimate;
-        return isLongLived || !usesLocators();
+                && FixedPointRatio.toDouble(entry.slope())
+                                * (double) draft.coverage().total()
+                        >= MIN_LONG_LIVED_SPEED * estimate;
+        return isLongLived || !keepsLocators();
     }
 
     /** Returns the most bytes of keys that a report may have if it adds such a name. A round's reply has none. */

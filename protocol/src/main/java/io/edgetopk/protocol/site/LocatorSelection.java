@@ -36,7 +36,12 @@ final class LocatorSelection {
     private final Set<Key> usedLocators = new HashSet<>();
 
     /** {@code locatorIndexes} are those of the draft's locators, and {@code located} has their names. */
-    LocatorSelection(Certificate draft, SelectedEntries entries, LocatorPolicy policy, int[] locatorIndexes, LocatedNames located) {
+    LocatorSelection(
+            Certificate draft,
+            SelectedEntries entries,
+            LocatorPolicy policy,
+            int[] locatorIndexes,
+            LocatedNames located) {
         this.draft = draft;
         this.entries = entries;
         this.policy = policy;
@@ -83,14 +88,15 @@ final class LocatorSelection {
             return !key.isLocator() || usedLocators.add(key) ? entries.tryRetain(index) : entries.tryAdd(name);
         }
         Key locator = policy.prefersLocator(name) ? function.computeLocator(name.key()) : null;
-        return entries.tryAdd(locator != null && usedLocators.add(locator) ? new KeyCount(locator, name.count()) : name);
+        return entries.tryAdd(
+                locator != null && usedLocators.add(locator) ? new KeyCount(locator, name.count()) : name);
     }
 
     /** Keeps the locators of the unnamed keys above {@code minCount}, although the border covers those. */
     void retainLocatorsAbove(double minCount) {
         for (int index : locatorIndexes) {
             KeyCount name = findLargestUnstated(index);
-            if (name != null && name.count() > minCount && policy.usesLocators()) {
+            if (name != null && name.count() > minCount && policy.keepsLocators()) {
                 entries.tryRetain(index);
             }
         }
@@ -102,7 +108,8 @@ final class LocatorSelection {
             KeyCount name = entries.retained.get(index) ? findLargestUnstated(index) : null;
             if (name != null && entries.findIndex(name.key()) == null) {
                 Entry entry = draft.entries().get(index);
-                if (policy.needsNameNow(entry, name) || (entries.getRemainingBytes() > minBytes && policy.prefersName(entry))) {
+                if (policy.needsNameNow(entry, name)
+                        || (entries.getRemainingBytes() > minBytes && policy.prefersName(entry))) {
                     tryAddName(name);
                 }
             }
@@ -119,7 +126,10 @@ final class LocatorSelection {
             KeyCount name = findLargestUnstated(index);
             long knownCount = name == null ? 0 : name.count();
             counts[index] = Math.max(knownCount, located.getMaxUnknownCount());
-            if (entries.retained.get(index) && !draft.coverage().findsLocators() && knownCount <= border && counts[index] >= border) {
+            if (entries.retained.get(index)
+                    && !draft.coverage().findsLocators()
+                    && knownCount <= border
+                    && counts[index] >= border) {
                 entries.release(index);
             }
         }
@@ -129,7 +139,9 @@ final class LocatorSelection {
     @Nullable
     Entry findPreviousEntry(Key key) {
         Integer index = key.isLocator() ? null : findEntryIndex(key);
-        return index == null || !draft.entries().get(index).isReported() ? null : draft.entries().get(index);
+        return index == null || !draft.entries().get(index).isReported()
+                ? null
+                : draft.entries().get(index);
     }
 
     /** Adds a name whose locator has an entry. That entry ends if it is not needed, and is unwatched or takes the last capacity. */
@@ -139,7 +151,9 @@ final class LocatorSelection {
         boolean isReplaced = entries.retained.get(index)
                 && (!isWatched || entries.getRemainingCapacity() == 0)
                 && located.getNames(draft.getKeys().get(index)).stream()
-                        .allMatch(other -> other.count() <= draft.getPlannedBorder() || other.equals(name) || entries.isStated(other.key()));
+                        .allMatch(other -> other.count() <= draft.getPlannedBorder()
+                                || other.equals(name)
+                                || entries.isStated(other.key()));
         if (isReplaced) {
             entries.release(index);
         }

@@ -92,7 +92,8 @@ final class Reporter {
     void addRanking(RankingCatalog.Entry entry, StreamStart start, RankingStream stream, CutSchedule cuts) {
         rankings.put(
                 nextIndex,
-                new RankingReporter(nextIndex, entry, clusterId, start, stream, cuts, scheduler, input, this::handleCertificate));
+                new RankingReporter(
+                        nextIndex, entry, clusterId, start, stream, cuts, scheduler, input, this::handleCertificate));
         nextIndex++;
     }
 

@@ -133,7 +133,7 @@ final class CertifiedSite {
                 false,
                 random.nextInt(4),
                 kind == Kind.WEIGHTED_WINDOW ? random.nextInt(5) : 0);
-        return new Plan(false, limits.withLocators(LOCATORS.getBitCount(), allowsLocators), newKeys, assignments);
+        return new Plan(false, limits.withLocators(LOCATORS.getBitCount(), allowsLocators ? LocatorMode.ON : LocatorMode.OFF), newKeys, assignments);
     }
 
     /** Seals a cut and reports it. Returns the encoded diff. */
@@ -147,7 +147,10 @@ final class CertifiedSite {
             draft = draft.adopt(plan);
         }
         cut = new MapCut(counts, createCoverage(), null, findsLocators).follow(cut);
-        CutKind cutKind = !plans.isEmpty() && cut.coverage().equals(draft.coverage().withFindsLocators(false)) ? CutKind.SAME : CutKind.NEW;
+        CutKind cutKind =
+                !plans.isEmpty() && cut.coverage().equals(draft.coverage().withFindsLocators(false))
+                        ? CutKind.SAME
+                        : CutKind.NEW;
         CertificateBuilder.Result result = builder.build(
                 encodedPlans,
                 cut,
@@ -209,8 +212,7 @@ final class CertifiedSite {
             }
         }
         for (Entry entry : certificate.entries()) {
-            assertThat(getCount(entry))
-                    .isBetween(certificate.getLowerBound(entry), certificate.getUpperBound(entry));
+            assertThat(getCount(entry)).isBetween(certificate.getLowerBound(entry), certificate.getUpperBound(entry));
             int index = certificate.findIndex(entry.predecessor());
             if (index >= 0 && !certificate.getKeys().get(index).isLocator()) {
                 Entry predecessor = certificate.entries().get(index);
@@ -226,11 +228,14 @@ final class CertifiedSite {
 
     /** That of a locator is the count of the largest name under it with neither an entry nor an offset. */
     private long getCount(Entry entry) {
-        return !entry.key().isLocator() ? cut.getCount(entry.key()) : keys.stream()
-                .filter(key -> LOCATORS.computeLocator(key).equals(entry.key()))
-                .filter(key -> !getCertificate().getKeys().contains(key) && latest.offsets().find(key) == DormantOffsets.NONE)
-                .mapToLong(cut::getCount)
-                .max()
-                .orElse(0);
+        return !entry.key().isLocator()
+                ? cut.getCount(entry.key())
+                : keys.stream()
+                        .filter(key -> LOCATORS.computeLocator(key).equals(entry.key()))
+                        .filter(key -> !getCertificate().getKeys().contains(key)
+                                && latest.offsets().find(key) == DormantOffsets.NONE)
+                        .mapToLong(cut::getCount)
+                        .max()
+                        .orElse(0);
     }
 }

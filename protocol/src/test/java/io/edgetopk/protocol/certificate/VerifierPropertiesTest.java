@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
-import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.CertifiedSite.Kind;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;

@@ -26,7 +26,8 @@ class EntrySelectionTest {
         EntrySelection selection = select(new Limits(0, Limits.MAX_CAPACITY, false));
         assertThat(selection.entries.addedKeys).hasSize(10);
         assertThat(selection.raisedBorder).isEqualTo(1);
-        assertThat(selection.tieKey).isEqualTo(selection.entries.addedKeys.get(9).key());
+        assertThat(selection.tieKey)
+                .isEqualTo(selection.entries.addedKeys.get(9).key());
     }
 
     @Test
@@ -78,7 +79,8 @@ class EntrySelectionTest {
                 draft,
                 DormantOffsets.EMPTY,
                 cut,
-                new LargeKeyFinder(), policy,
+                new LargeKeyFinder(),
+                policy,
                 new CertificateBuilder.KeyBudget(BYTE_BUDGET, deferrableBytes, BYTE_BUDGET),
                 0);
     }

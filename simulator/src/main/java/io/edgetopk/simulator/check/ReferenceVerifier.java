@@ -92,7 +92,11 @@ final class ReferenceVerifier {
             untrackedSum = untrackedSum.add(BigInteger.valueOf(
                     Math.max(certificate.getBorder(), certificate.backlog().dormantExcess())));
             for (Entry entry : certificate.entries()) {
-                upperSums.merge(entry.key(), BigInteger.valueOf(certificate.getUpperBound(entry)).shiftLeft(entry.key().isLocator() ? 1 : 0), BigInteger::add);
+                upperSums.merge(
+                        entry.key(),
+                        BigInteger.valueOf(certificate.getUpperBound(entry))
+                                .shiftLeft(entry.key().isLocator() ? 1 : 0),
+                        BigInteger::add);
             }
         }
         return upperSums.values().stream()
@@ -116,9 +120,15 @@ final class ReferenceVerifier {
         for (Entry entry : certificate.entries()) {
             long estimate = certificate.getEstimate(entry);
             long upper = certificate.getUpperBound(entry);
-            addToBounds(entry.key(), estimate, entry.key().isLocator() ? 0 : certificate.getLowerBound(entry), upper - certificate.getBorder(), 0);
+            addToBounds(
+                    entry.key(),
+                    estimate,
+                    entry.key().isLocator() ? 0 : certificate.getLowerBound(entry),
+                    upper - certificate.getBorder(),
+                    0);
             int predecessorIndex = certificate.findIndex(entry.predecessor());
-            if (predecessorIndex >= 0 && !certificate.getKeys().get(predecessorIndex).isLocator()) {
+            if (predecessorIndex >= 0
+                    && !certificate.getKeys().get(predecessorIndex).isLocator()) {
                 Entry predecessor = certificate.entries().get(predecessorIndex);
                 long leadByRule =
                         certificate.getEstimate(predecessor) - estimate - certificate.getSlack(predecessor, entry);
@@ -130,7 +140,8 @@ final class ReferenceVerifier {
     }
 
     /** A locator's entry replaces the border for a name without an entry. For a name that is dormant anywhere, it can only raise the bound. */
-    private void addLocatorsToNames(Certificate certificate, Map<Key, List<Key>> namesByLocator, Set<Key> dormantNames) {
+    private void addLocatorsToNames(
+            Certificate certificate, Map<Key, List<Key>> namesByLocator, Set<Key> dormantNames) {
         Set<Key> trackedKeys = new HashSet<>(certificate.getKeys());
         for (Entry entry : certificate.entries()) {
             long excess = certificate.getUpperBound(entry) - certificate.getBorder();
@@ -190,6 +201,7 @@ final class ReferenceVerifier {
 
     private boolean precedes(Bounds first, Bounds second) {
         long lead = first.lower() - second.upper() + extraLeads.getOrDefault(new Pair(first.key(), second.key()), 0L);
-        return lead > 0 || (lead == 0 && !second.key().isLocator() && first.key().compareTo(second.key()) < 0);
+        return lead > 0
+                || (lead == 0 && !second.key().isLocator() && first.key().compareTo(second.key()) < 0);
     }
 }

@@ -96,7 +96,8 @@ final class TrueCertificates {
             if (tracked[keyId] || counts[keyId] == 0) {
                 continue;
             }
-            Long locatorBound = locatorBounds.isEmpty() ? null : locatorBounds.get(locators.computeLocator(keys.get(keyId)));
+            Long locatorBound =
+                    locatorBounds.isEmpty() ? null : locatorBounds.get(locators.computeLocator(keys.get(keyId)));
             boolean isAboveBorder = counts[keyId] > certificate.getUntrackedBound(keys.get(keyId));
             hasDormantKeys |= locatorBound == null ? isAboveBorder : counts[keyId] > locatorBound;
             hasHadLocatedKey |= locatorBound != null && isAboveBorder && counts[keyId] <= locatorBound;

@@ -354,7 +354,8 @@ final class SimulationContext implements ClusterObserver {
     @Override
     public String toString() {
         return cluster.getCoordinators().size() + " coordinators, " + sites.size() + " sites, "
-                + (getServers().size() - sites.size()) + " mirrors, " + streams + ", locators of " + cluster.getLocatorBits() + " bits, "
+                + (getServers().size() - sites.size()) + " mirrors, " + streams + ", locators of "
+                + cluster.getLocatorBits() + " bits, "
                 + settings;
     }
 

@@ -54,8 +54,7 @@ final class ReferenceVerifierTest {
             verifier.replaceAll(Map.copyOf(certificates));
             VerificationResult result = verifier.verify(random.nextInt(1, 5), requiresExactCounts);
             ReferenceVerifier.checkResult(
-                    new Verification(certificates, dormantKeys, LOCATORS, result),
-                    requiresExactCounts);
+                    new Verification(certificates, dormantKeys, LOCATORS, result), requiresExactCounts);
             provedCount += result.isProved() ? 1 : 0;
         }
         assertThat(provedCount).as("both verdicts are common").isBetween(STEP_COUNT / 10, STEP_COUNT * 9 / 10);
@@ -74,8 +73,12 @@ final class ReferenceVerifierTest {
                 default -> entries.add(drawEntry(entries.size(), key, count));
             }
         }
-        random.ints(random.nextInt(3), 0, 1 << LOCATORS.getBitCount()).distinct().boxed().toList().forEach(value ->
-                entries.add(drawEntry(entries.size(), Key.ofLocator(value), 100L * random.nextInt(5))));
+        random.ints(random.nextInt(3), 0, 1 << LOCATORS.getBitCount())
+                .distinct()
+                .boxed()
+                .toList()
+                .forEach(value ->
+                        entries.add(drawEntry(entries.size(), Key.ofLocator(value), 100L * random.nextInt(5))));
         dormantKeys.applyReport(siteId, /* startsStream= */ true, List.of(), offsets);
         long border = 100L * random.nextInt(4);
         Key tieKey = border > 0 && random.nextBoolean() ? createKey(random.nextInt(KEY_COUNT)) : null;

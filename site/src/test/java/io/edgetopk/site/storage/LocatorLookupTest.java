@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 final class LocatorLookupTest {
     private static final Locators NARROW = new Locators(1, 4);
-    private static final List<Key> ALL_NARROW_LOCATORS = IntStream.range(0, 16).mapToObj(Key::ofLocator).toList();
+    private static final List<Key> ALL_NARROW_LOCATORS =
+            IntStream.range(0, 16).mapToObj(Key::ofLocator).toList();
 
     @Test
     void findsExactlyTheKeysOfTheCutInMemory() throws IOException {

@@ -17,7 +17,9 @@ final class LocatorTable {
     }
 
     synchronized List<Key> findNames(Locators function, List<Key> locators) {
-        newNames.forEach(name -> namesByLocator.computeIfAbsent(function.computeLocator(name), unused -> new ArrayList<>(1)).add(name));
+        newNames.forEach(name -> namesByLocator
+                .computeIfAbsent(function.computeLocator(name), unused -> new ArrayList<>(1))
+                .add(name));
         newNames.clear();
         List<Key> names = new ArrayList<>();
         locators.forEach(locator -> names.addAll(namesByLocator.getOrDefault(locator, List.of())));

@@ -114,8 +114,10 @@ public final class Traffic {
 
     /** Returns true if a site with {@code rankingCount} rankings spills after {@code eventCount} events. */
     boolean fillsMemory(long eventCount, int rankingCount) {
-        double keyCount = spec.singleUseShare * (double) eventCount + Math.min(spec.keyCount, NEW_KEY_SHARE * (double) eventCount);
-        return keyCount * (spec.keyBytes + TABLE_BYTES_PER_KEY + rankingCount) > (rankingCount > 1 ? SHARED_SPILL_BYTES : SPILL_BYTES);
+        double keyCount = spec.singleUseShare * (double) eventCount
+                + Math.min(spec.keyCount, NEW_KEY_SHARE * (double) eventCount);
+        return keyCount * (spec.keyBytes + TABLE_BYTES_PER_KEY + rankingCount)
+                > (rankingCount > 1 ? SHARED_SPILL_BYTES : SPILL_BYTES);
     }
 
     double getMinTailShare() {

@@ -122,7 +122,8 @@ final class RankingPlanner {
         keys.forEach(key -> watchList.put(key, new Targets.Target(SlackLevel.EXACT, null, 0)));
         Limits limits = scope.sites().get(0).getCertificate().limits();
         Set<Key> locators = keys.stream().filter(Key::isLocator).collect(Collectors.toSet());
-        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of(), locators), ranking.getLocators());
+        PlanBuilder roundBuilder =
+                new PlanBuilder(new Targets(limits, watchList, Map.of(), locators), ranking.getLocators());
         return new Decision(roundBuilder, /* isChanged= */ false, /* isUrgent= */ true, keys, /* isAdditive= */ true);
     }
 
@@ -168,7 +169,8 @@ final class RankingPlanner {
     }
 
     private Decision createDecision(Targets planned, boolean isUrgent, Set<Key> unprovedKeys) {
-        Targets targets = naming.completeTargets(Objects.requireNonNull(latestInput), planner, planned, ranking.getLocators());
+        Targets targets =
+                naming.completeTargets(Objects.requireNonNull(latestInput), planner, planned, ranking.getLocators());
         boolean isChanged = !targets.equals(builder.getTargets());
         builder = isChanged ? new PlanBuilder(targets, ranking.getLocators()) : builder;
         return new Decision(builder, isChanged, isUrgent, unprovedKeys);

@@ -176,7 +176,10 @@ public final class RankingScope {
                 .filter(id -> id != KeyTable.NO_ID)
                 .forEach(unprovedIds::set);
         BitSet locatorIds = new BitSet();
-        unprovedIds.stream().map(keys::findLocatorId).filter(id -> id != KeyTable.NO_ID).forEach(locatorIds::set);
+        unprovedIds.stream()
+                .map(keys::findLocatorId)
+                .filter(id -> id != KeyTable.NO_ID)
+                .forEach(locatorIds::set);
         return included.filter(site -> isImprecise(
                         verifier.getCertificate(site.getId()),
                         unprovedIds,
@@ -186,7 +189,8 @@ public final class RankingScope {
     }
 
     /** {@code unprovedCount} includes the keys that no site tracks, which have no id. {@code locatorIds} are those of the unproved names. */
-    private static boolean isImprecise(IndexedCertificate indexed, BitSet unprovedIds, BitSet locatorIds, int unprovedCount) {
+    private static boolean isImprecise(
+            IndexedCertificate indexed, BitSet unprovedIds, BitSet locatorIds, int unprovedCount) {
         Certificate certificate = indexed.certificate();
         Entry entry = certificate.createEntryView();
         int trackedCount = 0;

@@ -40,8 +40,9 @@ class PlanStreamTest {
                 List.of()));
         PlanStream stream = new PlanStream(new StreamId(1, 1), () -> certificate, 1000);
         Targets.Target exact = new Targets.Target(SlackLevel.EXACT, null, 0);
-        PlanBuilder builder =
-                new PlanBuilder(new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()), Locators.createForCluster(1));
+        PlanBuilder builder = new PlanBuilder(
+                new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()),
+                Locators.createForCluster(1));
         var round =
                 new RankingPlanner.Decision(builder, /* isChanged= */ true, /* isUrgent= */ true, Set.of(TRACKED_KEY));
         var proof = new RankingPlanner.Decision(builder, /* isChanged= */ false, /* isUrgent= */ false, Set.of());

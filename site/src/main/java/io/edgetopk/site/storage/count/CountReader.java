@@ -113,7 +113,9 @@ final class CountReader {
             });
             long[] counts = getCounts(cut, keys);
             return new Cut.LocatedKeys(
-                    IntStream.range(0, counts.length).mapToObj(index -> new KeyCount(keys.get(index), counts[index])).toList(),
+                    IntStream.range(0, counts.length)
+                            .mapToObj(index -> new KeyCount(keys.get(index), counts[index]))
+                            .toList(),
                     coldBound);
         });
     }

@@ -73,7 +73,10 @@ record CountView(
         Set<Key> locatorSet = new HashSet<>(locators);
         Set<Key> keys = new LinkedHashSet<>();
         for (TableCounts table : getTables()) {
-            table.getDictionary().getLocatorIndex().findIds(function, locators).intStream()
+            table.getDictionary()
+                    .getLocatorIndex()
+                    .findIds(function, locators)
+                    .intStream()
                     .filter(id -> table.getSealedCounts().getCount(id) > 0)
                     .mapToObj(table::getKey)
                     .filter(key -> locatorSet.contains(function.computeLocator(key)))

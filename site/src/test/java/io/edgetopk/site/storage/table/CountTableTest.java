@@ -40,8 +40,12 @@ final class CountTableTest {
         dictionary.resolveIds(keys, new int[keys.getSize()]);
         int[] ids = {0, 65_535, 65_536, 589_823, 589_824, 699_999};
         for (Locators function : List.of(Locators.createForCluster(1), Locators.createForCluster(2))) {
-            List<Key> locators = IntStream.of(ids).mapToObj(id -> function.computeLocator(Key.of(names.get(id)))).toList();
-            assertThat(dictionary.getLocatorIndex().findIds(function, locators).toIntArray()).contains(ids).hasSizeLessThan(10);
+            List<Key> locators = IntStream.of(ids)
+                    .mapToObj(id -> function.computeLocator(Key.of(names.get(id))))
+                    .toList();
+            assertThat(dictionary.getLocatorIndex().findIds(function, locators).toIntArray())
+                    .contains(ids)
+                    .hasSizeLessThan(10);
         }
         dictionary.release();
         assertThat(memory.getUsedBytes()).isZero();
