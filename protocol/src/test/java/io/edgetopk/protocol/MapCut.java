@@ -96,6 +96,11 @@ public record MapCut(Map<Key, Long> counts, Coverage coverage, MapCut previous, 
     }
 
     @Override
+    public boolean findsLocators(Locators function) {
+        return findsLocators;
+    }
+
+    @Override
     public LocatedKeys findByLocators(Locators function, List<Key> locators) {
         Set<Key> locatorSet = Set.copyOf(locators);
         return findsLocators

@@ -110,8 +110,8 @@ public interface Cut {
      */
     LargestKeys findLargest(long threshold, int limit, long maxKeyBytes);
 
-    /** Returns true if {@link #findByLocators} omits no key with events. That can end at any time. */
-    default boolean findsLocators() {
+    /** Returns true if {@link #findByLocators} omits no key with events. That can change at any time. Called in every report. */
+    default boolean findsLocators(Locators function) {
         return false;
     }
 

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayDeque;
@@ -63,9 +64,6 @@ final class LocatorPolicy {
         isNewCut = sealsNewCut;
         namesRisingKeys = keepsLocators() && sealsNewCut && !areWatchedKeysRegional();
         minNamedCount = namesRisingKeys ? minRisingCount : Long.MAX_VALUE;
-        if (function.getBitCount() != draft.limits().locatorBits()) {
-            function = new Locators(secret, draft.limits().locatorBits());
-        }
         if (sealsNewCut) {
             nextHandles.addLast(draft.nextHandle());
             if (nextHandles.size() > LONG_LIFE_TICKS) {
@@ -82,8 +80,14 @@ final class LocatorPolicy {
         }
     }
 
-    Locators getFunction() {
+    /** Returns the function that {@code limits} state. */
+    Locators selectFunction(Limits limits) {
+        function = function.getBitCount() == limits.locatorBits() ? function : new Locators(secret, limits.locatorBits());
         return function;
+    }
+
+    Locators getFunction() {
+        return selectFunction(draft.limits());
     }
 
     /** Returns false if every key should have a name. An idle site's certificate may be its last, and its link is free. */
@@ -93,7 +97,7 @@ final class LocatorPolicy {
 
     /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
     boolean prefersLocator(KeyCount name) {
-        return draft.limits().allowsLocators() && keepsLocators() && name.count() < minNamedCount && function.shortensName(name.key());
+        return draft.limits().allowsLocators() && keepsLocators() && name.count() < minNamedCount && getFunction().shortensName(name.key());
     }
 
     /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */

@@ -25,7 +25,7 @@ final class LocatorLookupTest {
         Cut cut = fixture.store.sealCut();
         fixture.commitKeys(keys);
 
-        assertThat(cut.findsLocators()).isTrue();
+        assertThat(cut.findsLocators(NARROW)).isTrue();
         assertThat(cut.findByLocators(NARROW, ALL_NARROW_LOCATORS).keys()).hasSize(100);
         Cut.LocatedKeys located = fixture.store.sealCut().findByLocators(NARROW, List.of(Key.ofLocator(3)));
         assertThat(located.maxOmittedCount()).isZero();
@@ -35,6 +35,24 @@ final class LocatorLookupTest {
                         .mapToObj(index -> new KeyCount(Key.of(keys.get(index)), index < 100 ? 2 : 1))
                         .filter(key -> NARROW.computeValue(key.key()) == 3)
                         .toList());
+    }
+
+    @Test
+    void largeDictionaryIsIndexedInTheBackground() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.DEFAULT_SETTINGS);
+        for (int batch = 0; batch < 6; batch++) {
+            fixture.commitKeys(StoreFixture.createKeys("key" + batch + "-", 100_000));
+        }
+        Locators function = Locators.createForCluster(1);
+        Key key = Key.of("key5-7");
+        List<Key> locators = List.of(function.computeLocator(key));
+        Cut cut = fixture.store.sealCut();
+
+        assertThat(cut.findsLocators(function)).isFalse();
+        assertThat(cut.findByLocators(function, locators).maxOmittedCount()).isPositive();
+        fixture.finishTasks();
+        assertThat(cut.findsLocators(function)).isTrue();
+        assertThat(cut.findByLocators(function, locators)).isEqualTo(new Cut.LocatedKeys(List.of(new KeyCount(key, 1)), 0));
     }
 
     @Test
@@ -49,7 +67,7 @@ final class LocatorLookupTest {
         Cut cut = fixture.store.sealCut();
         Cut.LocatedKeys located = cut.findByLocators(NARROW, ALL_NARROW_LOCATORS);
 
-        assertThat(cut.findsLocators()).isFalse();
+        assertThat(cut.findsLocators(NARROW)).isFalse();
         assertThat(located.keys()).contains(new KeyCount(Key.of("key6"), 8)).hasSizeLessThan(100);
         assertThat(located.maxOmittedCount()).isGreaterThanOrEqualTo(7);
     }

@@ -26,7 +26,7 @@ public final class ModelledCut implements Cut {
     private final CountSnapshot end;
     private final CountSnapshot previousEnd;
     private final long sealedAtEpochMs;
-    private final boolean hasSpilled;
+    private final boolean findsLocators;
 
     ModelledCut(
             RankingCounter ranking,
@@ -36,7 +36,7 @@ public final class ModelledCut implements Cut {
             @Nullable ModelledCut previous,
             long sealedAtEpochMs) {
         this.ranking = ranking;
-        hasSpilled = ranking.spilledAtEpochMs > coverage.windowStartMs();
+        findsLocators = ranking.findsLocators(coverage.windowStartMs(), sealedAtEpochMs);
         this.coverage = coverage;
         this.start = start;
         this.end = end;
@@ -102,14 +102,14 @@ public final class ModelledCut implements Cut {
     }
 
     @Override
-    public boolean findsLocators() {
-        return !hasSpilled;
+    public boolean findsLocators(Locators function) {
+        return findsLocators;
     }
 
     /** After a spill this finds nothing, whereas a real store still finds the keys with recent events. */
     @Override
     public LocatedKeys findByLocators(Locators function, List<Key> locators) {
-        if (hasSpilled) {
+        if (!findsLocators) {
             return Cut.super.findByLocators(function, locators);
         }
         return new LocatedKeys(

@@ -12,6 +12,8 @@ public final class RankingCounter {
     /** An answer can be checked until its site has sealed this many further cuts. */
     private static final int RETAINED_CUT_COUNT = 16;
 
+    private static final long INDEXING_MS = 1000;
+
     private record Pane(long startMs, CountSnapshot countsBefore) {}
 
     final Traffic traffic;
@@ -20,6 +22,9 @@ public final class RankingCounter {
 
     /** When the site last moved counts of this ranking from memory to a run. */
     long spilledAtEpochMs = Long.MIN_VALUE;
+
+    /** If the site had spilled before, it may have no index of locators when the ranking starts. */
+    long lateStartEpochMs = Long.MIN_VALUE;
 
     private final Window window;
     private final long first;
@@ -58,6 +63,12 @@ public final class RankingCounter {
     /** Returns how many searches went so low that a real site could have found keys that are not modelled. */
     public long getTruncatedSearchCount() {
         return truncatedSearchCount;
+    }
+
+    /** A site that has spilled builds its index of locators anew for a new ranking or period, which takes a tick. */
+    boolean findsLocators(long startMs, long nowEpochMs) {
+        boolean hasSiteSpilled = Math.max(spilledAtEpochMs, lateStartEpochMs) > Long.MIN_VALUE;
+        return spilledAtEpochMs <= startMs && !(hasSiteSpilled && nowEpochMs - INDEXING_MS < Math.max(startMs, lateStartEpochMs));
     }
 
     void recordSearch(long threshold, long bound, long total) {

@@ -37,7 +37,9 @@ public final class SiteTraffic {
         advanceTo(nowEpochMs);
         ProjectionCounter counter =
                 counters.computeIfAbsent(Projection.of(definition.projection()), traffic::createCounter);
-        rankings.put(name, new RankingCounter(traffic, counter, definition.window(), watermark));
+        var ranking = new RankingCounter(traffic, counter, definition.window(), watermark);
+        ranking.lateStartEpochMs = spilledWatermark > 0 ? nowEpochMs : Long.MIN_VALUE;
+        rankings.put(name, ranking);
     }
 
     public void removeRanking(String name) {

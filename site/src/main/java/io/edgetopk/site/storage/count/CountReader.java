@@ -3,6 +3,7 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.Locators;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.run.RunSet;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -98,26 +100,35 @@ final class CountReader {
                 .flatMap(keys -> search.createResult(keys, getCounts(cut, keys))));
     }
 
-    /** Returns true if no run has counts of the cut. */
-    boolean isInMemory(CutScope cut) {
-        return readCut(cut, view -> view.runs().isEmpty());
+    /** Returns true if no run has counts of the cut, and the tables can be searched by locator at once. */
+    boolean findsLocators(CutScope cut, Locators function) {
+        return readCut(cut, view -> view.runs().isEmpty() && prepareLocatorIndexes(view, function));
     }
 
     /** Finds the keys that have events in the tables. The runs cannot be searched by locator, so their largest count bounds the others. */
     Cut.LocatedKeys findByLocators(CutScope cut, Locators function, List<Key> locators) {
         return runExclusively(() -> {
             List<Key> keys = new ArrayList<>();
-            long coldBound = readCut(cut, view -> {
+            long maxOmittedCount = readCut(cut, view -> {
+                if (!prepareLocatorIndexes(view, function)) {
+                    return Coverage.MAX_PROGRESS;
+                }
                 keys.addAll(view.findTableKeys(function, locators));
                 return largeColdKeys.getBounds(view).getMaxBound();
             });
             long[] counts = getCounts(cut, keys);
             return new Cut.LocatedKeys(
-                    IntStream.range(0, counts.length)
-                            .mapToObj(index -> new KeyCount(keys.get(index), counts[index]))
-                            .toList(),
-                    coldBound);
+                    IntStream.range(0, counts.length).mapToObj(index -> new KeyCount(keys.get(index), counts[index])).toList(),
+                    maxOmittedCount);
         });
+    }
+
+    private boolean prepareLocatorIndexes(CountView view, Locators function) {
+        boolean areReady = true;
+        for (TableCounts table : view.getTables()) {
+            areReady &= table.getDictionary().getLocatorIndex().prepareQueries(function, task -> context.directory().startTask(Executors.callable(task)));
+        }
+        return areReady;
     }
 
     private long[] getCounts(CutScope cut, List<Key> keys) {

@@ -42,8 +42,8 @@ record StoreCut(CountReader reader, CutScope scope, Coverage coverage, EventCoun
     }
 
     @Override
-    public boolean findsLocators() {
-        return reader.isInMemory(scope);
+    public boolean findsLocators(Locators function) {
+        return reader.findsLocators(scope, function);
     }
 
     @Override

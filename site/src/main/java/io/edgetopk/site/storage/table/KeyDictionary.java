@@ -171,8 +171,8 @@ public final class KeyDictionary {
     public void release() {
         if (references.release()) {
             Arrays.stream(directory).distinct().forEach(page -> memory.freePage(page.address));
+            locatorIndex.close();
             arena.free();
-            locatorIndex.clear();
             isFreed = true;
         }
     }
