@@ -110,7 +110,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     /** Runs {@code query}, which must change nothing, on the protocol's thread. */
-    public CompletableFuture<Optional<String>> findRevision(Function<CoordinatorProtocol, Optional<String>> query) {
+    public <T> CompletableFuture<T> readProtocol(Function<CoordinatorProtocol, T> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(protocol), thread);
     }
 
@@ -131,11 +131,10 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     @Override
-    public Supplier<List<byte[]>> captureSnapshot() {
-        Supplier<List<byte[]>> protocolChunks = callAndWait(protocol::captureSnapshot);
+    public Stream<byte[]> captureSnapshot() {
+        Stream<byte[]> protocolChunks = callAndWait(protocol::captureSnapshot);
         AppliedState state = recentStates.getLatest();
-        return () -> Stream.concat(Stream.of(TrendSnapshot.encodeTrends(state)), protocolChunks.get().stream())
-                .toList();
+        return Stream.concat(Stream.of(state).map(TrendSnapshot::encodeTrends), protocolChunks);
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.ClosingPeriod;
 import io.edgetopk.protocol.coordinator.period.PeriodState;
+import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
@@ -44,7 +45,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -222,6 +222,10 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return views;
     }
 
+    public QueryRegistry getQueries() {
+        return state.queries;
+    }
+
     public RankingCatalog getCatalog() {
         return state.rankings.getCatalog();
     }
@@ -356,12 +360,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     public byte[] createSnapshot() {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        captureSnapshot().get().forEach(snapshot::writeBytes);
+        captureSnapshot().forEach(snapshot::writeBytes);
         return snapshot.toByteArray();
     }
 
-    /** Fixes a snapshot of the current state, and leaves most of its encoding to one call of the result on any thread. */
-    public Supplier<List<byte[]>> captureSnapshot() {
+    /** Fixes a snapshot of the current state, as consecutive chunks. They are encoded while any thread consumes them. */
+    public Stream<byte[]> captureSnapshot() {
         return SnapshotCodec.startEncoding(state);
     }
 
