@@ -146,9 +146,15 @@ final class Scenarios {
             define("lost", "drifting-lost-40", DRIFTING, loseSites(40, 100)),
             define("lost", "young-lost-1", DRIFTING, age(0), loseSites(1, 20)),
             define("lost", "young-lost-8", DRIFTING, age(0), loseSites(8, 20)),
-            define("lost", "channels-lost-1", send(WorkloadKind.CHANNELS, 0), loseSites(1, 40), rankWindows("5m"), s -> {
-                s.traffic.segmentsPerSecond = 30;
-            }),
+            define(
+                    "lost",
+                    "channels-lost-1",
+                    send(WorkloadKind.CHANNELS, 0),
+                    loseSites(1, 40),
+                    rankWindows("5m"),
+                    s -> {
+                        s.traffic.segmentsPerSecond = 30;
+                    }),
             define("lost", "six-lost-1", SIX_SETTLED, loseSites(1, 40)),
             define("links", "regional-300ms", REGIONAL, SLOW_LINKS),
             define("links", "drifting-300ms", DRIFTING, SLOW_LINKS),

@@ -2,7 +2,6 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
-import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.certificate.SlackLevel;
@@ -124,7 +123,8 @@ public final class NamingPolicy {
      */
     private LocatorMode chooseMode(PlannerInput input, Limits limits) {
         boolean cannotFind = input.getReachableCertificates().stream()
-                .anyMatch(certificate -> certificate.planEpoch() > 0 && !certificate.coverage().findsLocators());
+                .anyMatch(certificate ->
+                        certificate.planEpoch() > 0 && !certificate.coverage().findsLocators());
         if (cannotFind || limits.dormancyThreshold() > 0 || input.dormantKeyCount() > 0) {
             return LocatorMode.OFF;
         }
@@ -134,7 +134,8 @@ public final class NamingPolicy {
     private boolean suitsLocators(PlannerInput input) {
         boolean wereAllowed = completed.limits().allowsLocators();
         double maxUnits = MAX_CAPACITY_SHARE * input.maxSiteCapacity() / (wereAllowed ? 1 : 2);
-        if (input.getReachableCertificates().stream().anyMatch(certificate -> certificate.getCapacityUnits() > maxUnits)) {
+        if (input.getReachableCertificates().stream()
+                .anyMatch(certificate -> certificate.getCapacityUnits() > maxUnits)) {
             return false;
         }
         VerificationResult result = input.reachableResult();

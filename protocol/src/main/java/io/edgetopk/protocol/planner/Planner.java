@@ -162,8 +162,10 @@ public final class Planner {
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
-            // Every unwatched name has an exact count already. More watched keys would only fill a returning site's capacity.
-            exactKeys.removeIf(key -> !key.isLocator() && !targets.watchList().containsKey(key) && !isDormant(key, trends));
+            // Every unwatched name has an exact count already. More watched keys would only fill a returning site's
+            // capacity.
+            exactKeys.removeIf(
+                    key -> !key.isLocator() && !targets.watchList().containsKey(key) && !isDormant(key, trends));
         }
 
         // What a lost site leaves open stays open, so asking for its unrounded sums would be a round in every tick.

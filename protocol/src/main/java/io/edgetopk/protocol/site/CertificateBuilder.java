@@ -102,7 +102,8 @@ public final class CertificateBuilder {
      */
     public Result build(List<Payload> plans, Cut cut, CutKind kind, double elapsedTicks, KeyBudget budget) {
         Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
-        Coverage coverage = cut.getCoverage().withFindsLocators(cut.findsLocators(locators.selectFunction(base.limits())));
+        Coverage coverage =
+                cut.getCoverage().withFindsLocators(cut.findsLocators(locators.selectFunction(base.limits())));
         long progressPerTick = kind == CutKind.NEW
                 ? loadMeter.update(
                         base.progressPerTick(),

@@ -75,14 +75,17 @@ final class LocatorPolicy {
     /** Without entries there is no history, so the order decides. Names alone need no round if they all fit, or if a tie reaches from rank k beyond them. */
     void observeLargestKeys(LargestKeys largest) {
         if (draft.entries().isEmpty() && !largest.keys().isEmpty()) {
-            long kthCount = largest.keys().get(largest.keys().size() / FIRST_KEYS_PER_NAME).count();
+            long kthCount = largest.keys()
+                    .get(largest.keys().size() / FIRST_KEYS_PER_NAME)
+                    .count();
             minNamedCount = largest.maxOmittedCount() == 0 || largest.maxOmittedCount() == kthCount ? 0 : kthCount + 1;
         }
     }
 
     /** Returns the function that {@code limits} state. */
     Locators selectFunction(Limits limits) {
-        function = function.getBitCount() == limits.locatorBits() ? function : new Locators(secret, limits.locatorBits());
+        function =
+                function.getBitCount() == limits.locatorBits() ? function : new Locators(secret, limits.locatorBits());
         return function;
     }
 
@@ -92,12 +95,17 @@ final class LocatorPolicy {
 
     /** Returns false if every key should have a name. An idle site's certificate may be its last, and its link is free. */
     boolean keepsLocators() {
-        return draft.limits().locatorMode() != LocatorMode.OFF && draft.coverage().findsLocators() && !isIdle();
+        return draft.limits().locatorMode() != LocatorMode.OFF
+                && draft.coverage().findsLocators()
+                && !isIdle();
     }
 
     /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
     boolean prefersLocator(KeyCount name) {
-        return draft.limits().allowsLocators() && keepsLocators() && name.count() < minNamedCount && getFunction().shortensName(name.key());
+        return draft.limits().allowsLocators()
+                && keepsLocators()
+                && name.count() < minNamedCount
+                && getFunction().shortensName(name.key());
     }
 
     /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */

@@ -133,7 +133,11 @@ final class CertifiedSite {
                 false,
                 random.nextInt(4),
                 kind == Kind.WEIGHTED_WINDOW ? random.nextInt(5) : 0);
-        return new Plan(false, limits.withLocators(LOCATORS.getBitCount(), allowsLocators ? LocatorMode.ON : LocatorMode.OFF), newKeys, assignments);
+        return new Plan(
+                false,
+                limits.withLocators(LOCATORS.getBitCount(), allowsLocators ? LocatorMode.ON : LocatorMode.OFF),
+                newKeys,
+                assignments);
     }
 
     /** Seals a cut and reports it. Returns the encoded diff. */

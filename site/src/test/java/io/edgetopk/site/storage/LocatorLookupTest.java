@@ -52,7 +52,8 @@ final class LocatorLookupTest {
         assertThat(cut.findByLocators(function, locators).maxOmittedCount()).isPositive();
         fixture.finishTasks();
         assertThat(cut.findsLocators(function)).isTrue();
-        assertThat(cut.findByLocators(function, locators)).isEqualTo(new Cut.LocatedKeys(List.of(new KeyCount(key, 1)), 0));
+        assertThat(cut.findByLocators(function, locators))
+                .isEqualTo(new Cut.LocatedKeys(List.of(new KeyCount(key, 1)), 0));
     }
 
     @Test

@@ -68,7 +68,8 @@ public final class RankingCounter {
     /** A site that has spilled builds its index of locators anew for a new ranking or period, which takes a tick. */
     boolean findsLocators(long startMs, long nowEpochMs) {
         boolean hasSiteSpilled = Math.max(spilledAtEpochMs, lateStartEpochMs) > Long.MIN_VALUE;
-        return spilledAtEpochMs <= startMs && !(hasSiteSpilled && nowEpochMs - INDEXING_MS < Math.max(startMs, lateStartEpochMs));
+        return spilledAtEpochMs <= startMs
+                && !(hasSiteSpilled && nowEpochMs - INDEXING_MS < Math.max(startMs, lateStartEpochMs));
     }
 
     void recordSearch(long threshold, long bound, long total) {

@@ -118,7 +118,9 @@ final class CountReader {
             });
             long[] counts = getCounts(cut, keys);
             return new Cut.LocatedKeys(
-                    IntStream.range(0, counts.length).mapToObj(index -> new KeyCount(keys.get(index), counts[index])).toList(),
+                    IntStream.range(0, counts.length)
+                            .mapToObj(index -> new KeyCount(keys.get(index), counts[index]))
+                            .toList(),
                     maxOmittedCount);
         });
     }
@@ -126,7 +128,9 @@ final class CountReader {
     private boolean prepareLocatorIndexes(CountView view, Locators function) {
         boolean areReady = true;
         for (TableCounts table : view.getTables()) {
-            areReady &= table.getDictionary().getLocatorIndex().prepareQueries(function, task -> context.directory().startTask(Executors.callable(task)));
+            areReady &= table.getDictionary()
+                    .getLocatorIndex()
+                    .prepareQueries(function, task -> context.directory().startTask(Executors.callable(task)));
         }
         return areReady;
     }
