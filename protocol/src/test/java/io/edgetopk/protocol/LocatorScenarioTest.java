@@ -3,6 +3,7 @@ package io.edgetopk.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.util.List;
@@ -86,8 +87,8 @@ class LocatorScenarioTest {
     void locatorsPauseWhereTheySaveNothing() {
         runTraffic(150);
 
-        assertThat(getCertificate(second).limits().allowsLocators()).isFalse();
-        assertThat(getCertificate(second).getKeys()).noneMatch(Key::isLocator);
+        assertThat(getCertificate(second).limits().locatorMode()).isEqualTo(LocatorMode.PAUSED);
+        assertThat(listNames(second)).containsExactlyInAnyOrderElementsOf(createKeys(second, KEYS_PER_SITE));
     }
 
     @Test

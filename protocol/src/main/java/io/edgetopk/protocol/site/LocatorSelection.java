@@ -85,7 +85,7 @@ final class LocatorSelection {
             return true;
         } else if (index != null) {
             Key key = draft.getKeys().get(index);
-            return !key.isLocator() || usedLocators.add(key) ? entries.tryRetain(index) : entries.tryAdd(name);
+            return (!key.isLocator() || usedLocators.add(key)) ? entries.tryRetain(index) : entries.tryAdd(name);
         }
         Key locator = policy.prefersLocator(name) ? function.computeLocator(name.key()) : null;
         return entries.tryAdd(

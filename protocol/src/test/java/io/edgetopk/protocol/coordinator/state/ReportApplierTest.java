@@ -33,7 +33,7 @@ class ReportApplierTest {
     /** One site's stream of the default ranking. Each report adds ten events of one key. */
     private final class Sender {
         final String siteId;
-        final CertificateBuilder builder = new CertificateBuilder(SiteCertificate.EMPTY);
+        final CertificateBuilder builder = new CertificateBuilder(SiteCertificate.EMPTY, 1);
         long sequence;
 
         Sender(String siteId, long logId) {
