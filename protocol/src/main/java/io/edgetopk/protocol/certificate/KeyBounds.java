@@ -42,6 +42,9 @@ final class KeyBounds {
     private final IdentityHashMap<BitSet, Long> holderAdjustments = new IdentityHashMap<>();
     private long dormantExcessSum;
 
+    /** The locators of tracked names. The estimate of such a locator repeats a part of its name's. */
+    private final BitSet namedLocatorIds = new BitSet();
+
     /** By key id: the offsets of the sites at which it is dormant, and the sum of their adjustments. */
     private final long[] offsetSums;
 
@@ -67,15 +70,20 @@ final class KeyBounds {
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
         }
+        for (int id = 0; id < offsetSums.length; id++) {
+            if (sums.keys.findLocatorId(id) != KeyTable.NO_ID && sums.hasEntries(id)) {
+                namedLocatorIds.set(sums.keys.findLocatorId(id));
+            }
+        }
         dormantCandidates = findDormantCandidates(k + EXTRA_DORMANT_CANDIDATES);
     }
 
-    /** Returns the first {@code k} keys by estimate and then by key. */
+    /** Returns the first {@code k} keys by estimate and then by key, without the locators of tracked names. */
     List<Bounds> findLeaders(int k) {
-        long minEstimate = findKthLargest(k, this::getEstimate);
+        long minEstimate = findKthLargest(k, id -> namedLocatorIds.get(id) ? 0 : getEstimate(id));
         Queue<Bounds> leaders = new PriorityQueue<>(BY_ESTIMATE.reversed());
         for (int id = 0; id < offsetSums.length; id++) {
-            if (getEstimate(id) >= minEstimate && mayHaveEvents(id)) {
+            if (getEstimate(id) >= minEstimate && mayHaveEvents(id) && !namedLocatorIds.get(id)) {
                 addIfAmongFirst(leaders, k, createBounds(id), BY_ESTIMATE);
             }
         }
@@ -86,6 +94,22 @@ final class KeyBounds {
     /** Returns the k-th largest lower bound, or 0 if there are fewer keys. */
     long findKthLowerBound(int k) {
         return findKthLargest(k, sums::getLower);
+    }
+
+    /** Returns about what {@link #findKthLowerBound} would be if the sites named their keys. It is no bound. */
+    long estimateKthLowerBound(int k) {
+        return findKthLargest(
+                k, id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? getEstimate(id) : sums.getLower(id));
+    }
+
+    /** Returns true if a part of the key's estimate may be in the entries of a locator. */
+    boolean hasUnnamedCount(Key key) {
+        return hasUnnamedCount(sums.keys.findId(key));
+    }
+
+    private boolean hasUnnamedCount(int id) {
+        return sums.hasEntries(id)
+                && sums.getEstimate(sums.keys.getKey(id).isLocator() ? id : sums.keys.findLocatorId(id)) > 0;
     }
 
     /** Returns the keys whose upper bound reaches {@code minUpper}, or whose estimate exceeds {@code maxOmittedEstimate}. */

@@ -77,6 +77,7 @@ final class RankingReporter {
     RankingReporter(
             int index,
             RankingCatalog.Entry ranking,
+            long clusterId,
             StreamStart start,
             RankingStream stream,
             CutSchedule cuts,
@@ -92,7 +93,7 @@ final class RankingReporter {
         this.listener = listener;
         this.ranking = ranking;
         minWindowStartMs = start.minWindowStartMs();
-        builder = new CertificateBuilder(stream.certificates.getLatest());
+        builder = new CertificateBuilder(stream.certificates.getLatest(), clusterId);
     }
 
     void handleTick(Tick tick, long nowMs) {
