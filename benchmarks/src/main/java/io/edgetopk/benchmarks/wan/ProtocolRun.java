@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.wan;
 
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
@@ -148,6 +149,25 @@ final class ProtocolRun implements ClusterObserver {
 
     void pauseLeader() {
         leader.getProcess().pause();
+    }
+
+    /** Elections then take 0.27 to 0.43 s, as they did with 400 real sites. The default range also covers an overloaded machine. */
+    void useMeasuredElections() {
+        cluster.getLog().setElectionTimeoutUs(270 * MILLISECOND_US, 430 * MILLISECOND_US);
+    }
+
+    /** Resumes each paused replica, and starts each killed one with an empty disk. */
+    void recoverReplicas() {
+        leader.saveSnapshot(true);
+        for (CoordinatorNode node : cluster.getCoordinators()) {
+            if (node.getProcess().isAlive()) {
+                node.getProcess().resume();
+            } else {
+                node.deleteSnapshot();
+                node.start(node.getSettings());
+                submit(Commands.createBarrierAfterRestart(Barrier.Cause.RESTART));
+            }
+        }
     }
 
     void killFollower() {

@@ -86,6 +86,8 @@ final class Scenarios {
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
             define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),
             define("failures", "leader-power-loss", SIX_SETTLED, failOver(run -> run.killLeader(true))),
+            define("failures", "leader-killed-often", SIX_SETTLED, failOverOften(run -> run.killLeader(false))),
+            define("failures", "leader-paused-often", SIX_SETTLED, failOverOften(ProtocolRun::pauseLeader)),
             define("failures", "sites-power-loss", SIX_SETTLED, measure(40, 60), act(45, ProtocolRun::restartSites)),
             define("isolation", "flood-4", flood(4)),
             define("isolation", "flood-8", flood(8)),
@@ -144,6 +146,8 @@ final class Scenarios {
             define("loss", "flash-crowd-300ms-loss", FLASH_CROWD, SLOW_LINKS, lose(0.01, 0)),
             define("loss", "drifting-300ms-loss-5", DRIFTING, SLOW_LINKS, lose(0.05, 0)),
             define("loss", "flash-crowd-300ms-loss-5", FLASH_CROWD, SLOW_LINKS, lose(0.05, 0)),
+            define("loss", "six-300ms-loss-5", SIX_SETTLED, scale(40, 60_000), SLOW_LINKS, lose(0.05, 0)),
+            define("loss", "six-loss-10", SIX_SETTLED, scale(40, 60_000), lose(0.1, 0), s -> s.roundTripsMs = List.of(80)),
             define("paths", "drifting-bursts-100ms", DRIFTING, lose(0.01, 100)),
             define("paths", "drifting-bursts-500ms", DRIFTING, lose(0.01, 500)),
             define("paths", "drifting-600ms-loss", DRIFTING, lose(0.01, 0), s -> s.roundTripsMs = List.of(600)),
@@ -250,6 +254,21 @@ final class Scenarios {
 
     private static Consumer<Scenario> failOver(Consumer<ProtocolRun> fault) {
         return measure(40, 30).andThen(act(45, fault)).andThen(s -> s.hasActiveFollowers = true);
+    }
+
+    /**
+     * A fault in every 20 s, each 0.1 s later in the tick of its leader than the last. The replica returns after 10 s, so
+     * {@code --interval 10} separates the two.
+     */
+    private static Consumer<Scenario> failOverOften(Consumer<ProtocolRun> fault) {
+        return measure(40, 200).andThen(act(0, ProtocolRun::useMeasuredElections)).andThen(s -> {
+            s.hasActiveFollowers = true;
+            for (int index = 0; index < 10; index++) {
+                double seconds = 43 + 20 * index + 0.05 * index * (index + 1) % 1;
+                s.actions.add(new Action(seconds, fault));
+                s.actions.add(new Action(seconds + 10, ProtocolRun::recoverReplicas));
+            }
+        });
     }
 
     private static Consumer<Scenario> rank(List<Ranking> rankings) {

@@ -45,6 +45,8 @@ public final class SimulatedRaftLog {
     private byte @Nullable [] firstCommand;
     private long term;
     private long electionTimeUs;
+    private long minElectionTimeoutUs = MIN_ELECTION_TIMEOUT_US;
+    private long maxElectionTimeoutUs = MAX_ELECTION_TIMEOUT_US;
 
     SimulatedRaftLog(Scheduler scheduler, RandomGenerator random, LongSupplier commitLatencyUs) {
         this.scheduler = scheduler;
@@ -64,6 +66,12 @@ public final class SimulatedRaftLog {
 
     public long getTerm() {
         return term;
+    }
+
+    /** Sets the range of the time from a leader's last heartbeat to the end of the next election. */
+    public void setElectionTimeoutUs(long minUs, long maxUs) {
+        minElectionTimeoutUs = minUs;
+        maxElectionTimeoutUs = maxUs;
     }
 
     /** Ends the current term, as a spurious election does. */
@@ -137,7 +145,7 @@ public final class SimulatedRaftLog {
 
     private void handleHeartbeatTimer() {
         if (hasActiveLeader()) {
-            electionTimeUs = scheduler.getNowUs() + random.nextLong(MIN_ELECTION_TIMEOUT_US, MAX_ELECTION_TIMEOUT_US);
+            electionTimeUs = scheduler.getNowUs() + random.nextLong(minElectionTimeoutUs, maxElectionTimeoutUs);
         } else if (scheduler.getNowUs() >= electionTimeUs) {
             electLeader();
         }
