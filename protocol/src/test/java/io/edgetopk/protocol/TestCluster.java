@@ -63,6 +63,9 @@ final class TestCluster {
     /** The committed entries, in the format of {@code golden/log-*.txt}. */
     final List<String> logLines = new ArrayList<>();
 
+    /** The coordinator's expectations of reports. */
+    final List<Output.Expectation> expectations = new ArrayList<>();
+
     /** Why either end has closed a link. */
     final List<String> closeReasons = new ArrayList<>();
 
@@ -303,6 +306,7 @@ final class TestCluster {
     }
 
     private void handleCoordinatorOutput(Output output) {
+        expectations.addAll(output.expectations());
         for (Output.Send send : output.sends()) {
             TestSite site = links.get(send.linkId());
             Message message = MessageCodec.decode(send.frame());

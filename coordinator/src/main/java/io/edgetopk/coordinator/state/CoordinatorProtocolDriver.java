@@ -75,9 +75,6 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** By link id, when the site's next tick is due. */
-    private final Map<Long, Long> expectedAtMs = new HashMap<>();
-
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
@@ -227,7 +224,6 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         LOG.info("Closed {}: {}", link, reason);
         links.remove(link.getId());
         submitStep(nowMs -> {
-            expectedAtMs.remove(link.getId());
             environment.handleLinkClosed(link.getId());
             return protocol.handleDisconnected(link.getId(), nowMs);
         });
@@ -240,15 +236,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         thread.shutdown();
     }
 
-    /** Any frame meets the link's expectation, so this one renews it. */
     private Output handleBackupFrame(Link link, byte[] frame, long nowMs) {
         environment.handleBackupFrame(link, frame);
-        Output output = Output.create();
-        long delayMs = expectedAtMs.getOrDefault(link.getId(), nowMs) - nowMs;
-        if (delayMs > 0) {
-            output.expectations().add(new Output.Expectation(link.getId(), delayMs));
-        }
-        return output;
+        return protocol.handleBackupFrame(link.getId(), nowMs);
     }
 
     /** After a failure the state is undefined, so nothing is applied to it and no snapshot of it is taken. */
@@ -305,7 +295,6 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         for (Output.Expectation expectation : output.expectations()) {
             Link link = links.get(expectation.linkId());
             if (link != null) {
-                expectedAtMs.put(link.getId(), MonotonicClock.getNowMs() + expectation.delayMs());
                 link.expectFrame(expectation.delayMs());
             }
         }

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
@@ -118,12 +119,18 @@ public final class CoordinatorProtocol implements LinkProtocol {
             try {
                 if (siteId != null) {
                     dispatch(linkId, siteId, frame, nowMs, output);
+                    expectNextTick(linkId, nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 String reason = "site " + siteId + ": malformed frame: " + exception.getMessage();
                 output.closes().add(new Output.Close(linkId, reason));
             }
         });
+    }
+
+    /** Call for each frame of {@link BackupCodec}, which the driver handles itself. */
+    public Output handleBackupFrame(long linkId, long nowMs) {
+        return runStep(nowMs, output -> expectNextTick(linkId, nowMs, output));
     }
 
     @Override
@@ -392,6 +399,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
             link.send(new Probe(), output);
         }
         return output;
+    }
+
+    private void expectNextTick(long linkId, long nowMs, Output output) {
+        SiteLink link = links.get(linkId);
+        if (link != null && leader != null) {
+            leader.expectNextTick(link, nowMs, output);
+        }
     }
 
     private void removeClosedLinks(Output output) {

@@ -50,6 +50,7 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
                         Objects.requireNonNull(siteIds.get(linkId)),
                         frame,
                         process.getClock().getMonotonicMs());
+        callProtocol(nowMs -> protocol.handleBackupFrame(linkId, nowMs));
     }
 
     @Override

@@ -25,9 +25,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
     private final DeadlineTimer timer;
     private final Map<Long, SimulatedLink> links = new TreeMap<>();
 
-    /** By link id, when the next frame is due. */
-    private final Map<Long, Long> expectedAtMs = new HashMap<>();
-
     private long lastLinkId;
 
     NodeDriver(P protocol, Host host, SimulatedProcess process, ClusterObserver observer) {
@@ -82,7 +79,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
         for (Output.Expectation expectation : output.expectations()) {
             SimulatedLink link = links.get(expectation.linkId());
             if (link != null) {
-                expectedAtMs.put(expectation.linkId(), process.getClock().getMonotonicMs() + expectation.delayMs());
                 link.expectFrame(expectation.delayMs());
             }
         }
@@ -106,16 +102,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
         return links.keySet();
     }
 
-    /** Any frame meets the link's expectation, so this one renews it. */
-    private void receiveBackupFrame(long linkId, byte[] frame) {
-        long delayMs =
-                expectedAtMs.getOrDefault(linkId, 0L) - process.getClock().getMonotonicMs();
-        if (delayMs > 0 && links.containsKey(linkId)) {
-            links.get(linkId).expectFrame(delayMs);
-        }
-        handleBackupFrame(linkId, frame);
-    }
-
     final long allocateLinkId() {
         return ++lastLinkId;
     }
@@ -134,7 +120,7 @@ abstract class NodeDriver<P extends LinkProtocol> {
             @Override
             public void handleFrame(byte[] frame) {
                 if (BackupCodec.isBackupFrame(frame)) {
-                    receiveBackupFrame(linkId, frame);
+                    handleBackupFrame(linkId, frame);
                     return;
                 }
                 observer.handleFrameReceived(host, frame);

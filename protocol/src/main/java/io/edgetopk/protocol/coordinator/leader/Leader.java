@@ -163,26 +163,29 @@ public final class Leader {
             handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
         } else if (message instanceof Message.Fragment && session.isConfirmed()) {
             session.handleFragment(nowMs);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof BulkReceived received && session.isConfirmed()) {
             session.getPlanSender().handleBulkReceived(received.rankingIndex());
             plans.sendDuePlans(session, nowMs, output);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
             batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
             admission.releaseHolder(link.siteId());
             endSession(link.siteId());
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof ConfirmationRequest request && session.isConfirmed()) {
             confirmer.handleRequest(session, request, getLateTimeMs(nowMs));
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof Message.MergeRequest request && session.isConfirmed()) {
             admission.answerMergeRequest(link, request, getLateTimeMs(nowMs), output);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
+        }
+    }
+
+    /** Call after every frame. The link takes any frame for the expected report, and would not request a lost one. */
+    public void expectNextTick(SiteLink link, long nowMs, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (session != null && session.getLink().id() == link.id() && session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
+            output.expectations().add(new Output.Expectation(link.id(), getNextTickMs(session) - nowMs));
         }
     }
 
@@ -297,7 +300,6 @@ public final class Leader {
         }
         reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
         renewHolder(session, nowMs);
-        expectNextTick(session, nowMs, output);
     }
 
     private void addBulkReport(Session session, Report report, List<NextCertificate> certificates, Output output) {
@@ -326,13 +328,6 @@ public final class Leader {
         return reportedAtMs >= schedule.getCurrentTickMs() && reportedAtMs < schedule.getNextTickMs()
                 ? schedule.getNextTickMs()
                 : reportedAtMs + schedule.getTickMs();
-    }
-
-    /** Any frame meets the link's expectation, so each one renews it. */
-    private void expectNextTick(Session session, long nowMs, Output output) {
-        if (session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
-            output.expectations().add(new Output.Expectation(session.getLink().id(), getNextTickMs(session) - nowMs));
-        }
     }
 
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
