@@ -96,7 +96,7 @@ public final class CoordinatorServer implements Closeable {
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new CoordinatorProtocolDriver(
                 new CoordinatorProtocol(
-                        settings.ranking(), tasks -> tasks.parallelStream().forEach(Runnable::run)),
+                        settings.ranking(), tasks -> tasks.parallelStream().forEach(Runnable::run), settings.electionTimeoutMs()),
                 recentStates,
                 new DriverEnvironment());
         replica = new RaftReplica(

@@ -74,7 +74,7 @@ class ProtocolScenarioTest {
             addEverywhere(Map.of("a", 3000L, "b", 2000L, "c", 1000L));
             cluster.runFor(1000);
         }
-        assertThat(cluster.sent).hasSize(30).allMatch(sent -> sent.message() instanceof Report);
+        assertThat(cluster.sent).hasSize(36).allMatch(sent -> sent.message() instanceof Report);
     }
 
     @ParameterizedTest

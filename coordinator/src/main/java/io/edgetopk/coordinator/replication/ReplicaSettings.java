@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record ReplicaSettings(
         long snapshotThresholdBytes,
         KeyManager keyManager,
         TrustManager trustManager) {
-    public static final int DEFAULT_ELECTION_TIMEOUT_MS = 300;
+    public static final int DEFAULT_ELECTION_TIMEOUT_MS = CoordinatorProtocol.DEFAULT_ELECTION_TIMEOUT_MS;
     public static final long DEFAULT_SNAPSHOT_THRESHOLD_BYTES = 16L << 20;
     private static final int MIN_ELECTION_TIMEOUT_MS = 100;
     private static final int MAX_ELECTION_TIMEOUT_MS = 5_000;

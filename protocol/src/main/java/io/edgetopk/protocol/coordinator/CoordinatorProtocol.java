@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
  * current only after a {@link Commands#createBarrier()} that was submitted after the read arrived.
  */
 public final class CoordinatorProtocol implements LinkProtocol {
+    public static final int DEFAULT_ELECTION_TIMEOUT_MS = 300;
+
     /** What a site may send after its hello. */
     private static final Set<Class<?>> SESSION_MESSAGES = Set.of(
             Report.class,
@@ -73,6 +75,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;
+    private final int electionTimeoutMs;
 
     /** The authenticated site of each open link. */
     private final Map<Long, String> siteIds = new HashMap<>();
@@ -96,8 +99,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
         this(settings, ParallelRunner.SERIAL);
     }
 
-    /** {@code runner} verifies and plans the rankings. */
     public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner) {
+        this(settings, runner, DEFAULT_ELECTION_TIMEOUT_MS);
+    }
+
+    /** {@code runner} verifies and plans the rankings. The tick leaves time for an election after {@code electionTimeoutMs}. */
+    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, int electionTimeoutMs) {
+        this.electionTimeoutMs = electionTimeoutMs;
         this.settings = settings;
         this.runner = runner;
     }
@@ -156,7 +164,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, runner, nowMs, output);
+                leader = new Leader(state, links, batcher, runner, electionTimeoutMs, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }

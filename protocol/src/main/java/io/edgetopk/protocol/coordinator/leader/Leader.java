@@ -98,6 +98,7 @@ public final class Leader {
             Map<Long, SiteLink> links,
             Batcher batcher,
             ParallelRunner runner,
+            int electionTimeoutMs,
             long nowMs,
             Output output) {
         this.state = state;
@@ -105,7 +106,7 @@ public final class Leader {
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
         confirmer = new ProcessConfirmer(state.sites, batcher);
-        schedule = new TickSchedule(nowMs);
+        schedule = new TickSchedule(electionTimeoutMs, nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
         announcement = Announcement.of(state);

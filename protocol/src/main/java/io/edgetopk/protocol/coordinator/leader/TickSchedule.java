@@ -7,16 +7,18 @@ import io.edgetopk.protocol.message.Message.Schedule;
 /**
  * When the sites seal their cuts, on the leader's clock.
  *
- * <p>An event that just misses a cut waits one tick. Its report and two resolution rounds then take at most three
- * round trips, so the tick is what remains of the 2 s limit after those and a margin for commits. It is
- * never shorter than a commit, because an overloaded leader would then fall further behind with each tick.
+ * <p>The tick is the longest with which a leader's failure delays no event beyond 2 s. An event that just misses a cut waits
+ * one tick, and its report is lost with the leader. The election, the report's way and its repetition follow, and their commits.
+ * That also leaves time for two resolution rounds without a failure. The tick is never shorter than a commit, because an
+ * overloaded leader would then fall further behind with each tick.
  */
 final class TickSchedule {
 
-    /** A shorter tick would exceed one message a second. The longest leaves 500 ms for the proof. */
+    /** A shorter tick would exceed one message a second. */
     private static final int MIN_TICK_MS = 1000;
 
-    private static final int MAX_TICK_MS = 1500;
+    /** A longer tick leaves no time for an election. */
+    private static final int MAX_TICK_MS = 1250;
 
     /** Steps are coarse, because each change costs one message a site. */
     private static final int TICK_STEP_MS = 250;
@@ -34,9 +36,14 @@ final class TickSchedule {
     /** The tick grows only with this much margin, because each change costs one message a site. */
     private static final int HYSTERESIS_MS = 50;
 
-    /** The longest round trip that lets the tick grow to its maximum. */
-    static final int MAX_TICK_ROUND_TRIP_MS =
-            (int) (Publication.MAX_FRESH_AGE_MS - MIN_MARGIN_MS - HYSTERESIS_MS - MAX_TICK_MS) / 3;
+    /** From the end of the election timeout until the new leader can commit. */
+    private static final int VOTING_MS = 100;
+
+    /** The report's way to the failed leader, and one round trip to its successor. */
+    private static final double ROUND_TRIPS_PER_FAILOVER = 1.5;
+
+    /** The longest round trip that lets the tick grow to its maximum, at the default election timeout. */
+    static final int MAX_TICK_ROUND_TRIP_MS = 100;
 
     /** The tick grows only after it has been too short for this many ticks in a row. */
     private static final int GROWTH_DELAY_TICKS = 15;
@@ -52,6 +59,7 @@ final class TickSchedule {
     /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
     private static final long EPOCH_TOLERANCE_MS = 100;
 
+    private final int electionTimeoutMs;
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
@@ -65,7 +73,8 @@ final class TickSchedule {
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
-    TickSchedule(long nowMs) {
+    TickSchedule(int electionTimeoutMs, long nowMs) {
+        this.electionTimeoutMs = electionTimeoutMs;
         currentTickMs = nowMs;
     }
 
@@ -95,7 +104,7 @@ final class TickSchedule {
     void adaptTo(long longestRoundTripMs) {
         roundTripMs = longestRoundTripMs;
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
-        double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - 3 * roundTripMs;
+        double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - electionTimeoutMs - VOTING_MS - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
         int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {

@@ -1,11 +1,23 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
 class TickScheduleTest {
-    private final TickSchedule schedule = new TickSchedule(0);
+    private final TickSchedule schedule = new TickSchedule(300, 0);
+
+    @ParameterizedTest
+    @CsvSource({"300,1,1250", "300,100,1250", "300,101,1000", "300,300,1000", "100,1,1250", "500,1,1000"})
+    void tickLeavesTimeForAFailover(int electionTimeoutMs, int roundTripMs, int expectedTickMs) {
+        var adapted = new TickSchedule(electionTimeoutMs, 0);
+        for (int tick = 0; tick < 100; tick++) {
+            adapted.adaptTo(roundTripMs);
+        }
+        assertThat(adapted.getTickMs()).isEqualTo(expectedTickMs);
+    }
 
     @Test
     void stallThatHasEndedDoesNotLengthenTheTick() {
@@ -24,6 +36,6 @@ class TickScheduleTest {
 
         schedule.addCommitSample(15);
         schedule.adaptTo(100);
-        assertThat(schedule.getTickMs()).isLessThanOrEqualTo(1500);
+        assertThat(schedule.getTickMs()).isLessThanOrEqualTo(1250);
     }
 }
