@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
@@ -195,6 +196,11 @@ public final class CoordinatorServer implements Closeable {
         CoordinatorMetrics.registerMetrics(metrics, recentStates::getLatest, replica);
         linkCounters.registerMetrics(metrics, "edgetopk_wan");
         metrics.addGauge("edgetopk_site_links", "Open links from sites.", driver::getLinkCount);
+        metrics.addCounter(
+                "edgetopk_site_late_proofs",
+                "Proofs of any ranking that had events of the site over 2 s old, by cause: link, site, round or commit.",
+                List.of("site", "cause"),
+                driver::getLateCounts);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
         credentials.registerMetrics(metrics);
     }

@@ -11,7 +11,8 @@ public record Output(
         List<Close> closes,
         List<Proposal> proposals,
         List<Expectation> expectations,
-        List<StoreTask> tasks) {
+        List<StoreTask> tasks,
+        List<LateSite> lateSites) {
     /** One frame to write to a link, in packets that are paced to {@code linkBytesPerSecond}. */
     @SuppressWarnings("ArrayRecordComponent") // Opaque bytes that are never compared.
     public record Send(long linkId, byte[] frame, int linkBytesPerSecond, Delivery delivery) {}
@@ -29,7 +30,7 @@ public record Output(
     /** Returns an empty output whose lists are mutable. */
     public static Output create() {
         return new Output(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     }
 
     public void addAll(Output other) {
@@ -38,5 +39,6 @@ public record Output(
         proposals.addAll(other.proposals);
         expectations.addAll(other.expectations);
         tasks.addAll(other.tasks);
+        lateSites.addAll(other.lateSites);
     }
 }

@@ -66,6 +66,8 @@ final class TestCluster {
     /** The coordinator's expectations of reports. */
     final List<Output.Expectation> expectations = new ArrayList<>();
 
+    final List<LateSite> lateSites = new ArrayList<>();
+
     /** Why either end has closed a link. */
     final List<String> closeReasons = new ArrayList<>();
 
@@ -307,6 +309,7 @@ final class TestCluster {
 
     private void handleCoordinatorOutput(Output output) {
         expectations.addAll(output.expectations());
+        lateSites.addAll(output.lateSites());
         for (Output.Send send : output.sends()) {
             TestSite site = links.get(send.linkId());
             Message message = MessageCodec.decode(send.frame());

@@ -1,5 +1,8 @@
 package io.edgetopk.coordinator.state;
 
+import io.edgetopk.protocol.LateSite;
+import java.util.Locale;
+import java.util.Collections;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
@@ -75,6 +78,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
+    /** By site id and cause. */
+    private final Map<List<String>, Long> lateCounts = new ConcurrentHashMap<>();
+
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
@@ -109,6 +115,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     /** Runs {@code query}, which must change nothing, on the protocol's thread. */
     public CompletableFuture<Optional<String>> findRevision(Function<CoordinatorProtocol, Optional<String>> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(protocol), thread);
+    }
+
+    /** Returns by site id and cause how often a ranking has published that site's events late while this replica led. */
+    public Map<List<String>, Long> getLateCounts() {
+        return Collections.unmodifiableMap(lateCounts);
     }
 
     public int getLinkCount() {
@@ -297,6 +308,10 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
             if (link != null) {
                 link.expectFrame(expectation.delayMs());
             }
+        }
+        for (LateSite late : output.lateSites()) {
+            LOG.debug("{}", late);
+            lateCounts.merge(List.of(late.siteId(), late.cause().name().toLowerCase(Locale.ROOT)), 1L, Long::sum);
         }
         for (Output.Close close : output.closes()) {
             Link link = links.get(close.linkId());

@@ -78,6 +78,7 @@ public final class Leader {
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
     private final PlanDispatcher plans;
+    private final DelayMonitor delays;
 
     private final VersionNotifier versionNotifier = new VersionNotifier();
     private final CountCollector counts = new CountCollector();
@@ -109,6 +110,7 @@ public final class Leader {
         schedule = new TickSchedule(electionTimeoutMs, nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
+        delays = new DelayMonitor(state.rankings, schedule);
         announcement = Announcement.of(state);
         announcedCatalog = state.rankings.getCatalog();
         nextScanMs = nowMs;
@@ -249,8 +251,11 @@ public final class Leader {
 
     /** Does whatever is due, and may be called at any time. */
     public void runDueWork(long nowMs, Output output) {
-        publishingSinceMs.ifPresent(startMs -> schedule.addCommitSample(nowMs - startMs));
-        publishingSinceMs = OptionalLong.empty();
+        if (publishingSinceMs.isPresent()) {
+            schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
+            delays.recordProofs(nowMs, output);
+            publishingSinceMs = OptionalLong.empty();
+        }
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
         if (nowMs >= nextScanMs) {
@@ -292,6 +297,7 @@ public final class Leader {
                 proposeByMs = plans.getRanking(next.rankingId())
                         .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
                 batcher.verifyBy(next.rankingId(), proposeByMs);
+                delays.handleReport(session, next, bulkTickTimeMs.isPresent(), nowMs);
             }
         }
         if (report.status() != null) {
@@ -347,6 +353,8 @@ public final class Leader {
                 }
             } else if (update instanceof ConfirmProcess confirmed) {
                 confirmer.handleCommitted(confirmed, sessions.get(update.siteId()), output);
+            } else if (update instanceof Certify certify) {
+                delays.handleCommitted(certify, sessions.get(update.siteId()), nowMs);
             }
         }
     }

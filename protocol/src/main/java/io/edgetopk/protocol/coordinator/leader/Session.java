@@ -43,11 +43,12 @@ final class Session {
     private static final int MAX_PLAN_KEY_BYTES = 1 << 19;
 
     /** One ranking in this session. */
-    private static final class RankingChannel {
+    private final class RankingChannel {
         final int index;
         final int rankingId;
         final StreamId streamId;
         final PlanStream plans;
+        final DelayMonitor.Cuts cuts = new DelayMonitor.Cuts(Session.this);
         long sequence;
         OptionalLong sealedAtMs = OptionalLong.empty();
 
@@ -76,6 +77,7 @@ final class Session {
     private int nextIndex;
     private boolean isConfirmed;
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
+    private long tickAgeMs;
     private long heardAtMs;
     private Schedule sentSchedule;
     private int rateLimit;
@@ -151,6 +153,11 @@ final class Session {
         return reportedAtMs;
     }
 
+    /** Returns the age of the latest tick when its frame arrived. */
+    long getTickAgeMs() {
+        return tickAgeMs;
+    }
+
     long getHeardAtMs() {
         return heardAtMs;
     }
@@ -184,7 +191,8 @@ final class Session {
         heardAtMs = nowMs;
         if (report.isTick()) {
             reportedAtMs = timeCoder.decode(report.timeCode());
-            roundTrip.addSample(nowMs - reportedAtMs);
+            tickAgeMs = nowMs - reportedAtMs;
+            roundTrip.addSample(tickAgeMs);
         } else if (reportedAtMs == RankedSite.UNKNOWN_TIME) {
             throw new MalformedDataException("the first report of a session must be a tick");
         }
@@ -263,6 +271,10 @@ final class Session {
             rateLimit = limit;
             link.send(new RateLimit(limit), Delivery.ROUTINE, output);
         }
+    }
+
+    DelayMonitor.Cuts getCuts(int rankingId) {
+        return getChannel(rankingId).cuts;
     }
 
     PlanStream getPlanStream(int rankingId) {
