@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.datagram;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
@@ -22,6 +24,8 @@ public final class CoordinatorEnd extends LinkEnd {
 
     /** A site retries a connection as often. */
     private static final long CLOSE_INTERVAL_MS = 500;
+
+    private static final Set<Kind> OWN_KINDS = EnumSet.of(Kind.OFFER, Kind.CLOSE, Kind.LOSSY, Kind.CLEAN);
 
     private final int connectionId;
     private final RandomGenerator keySource;
@@ -124,7 +128,7 @@ public final class CoordinatorEnd extends LinkEnd {
 
     @Override
     void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs) {
-        if (packet.kind() == Kind.OFFER || packet.kind() == Kind.CLOSE) {
+        if (OWN_KINDS.contains(packet.kind())) {
             throw new MalformedDataException("a site must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.START) {
             if (lateTestAtMs != NEVER) { // The response to that test and START are one round trip too.
@@ -150,6 +154,10 @@ public final class CoordinatorEnd extends LinkEnd {
         }
         boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs());
         lossDetectedAtMs = isFrameLost ? Math.min(lossDetectedAtMs, nowMs) : NEVER;
+        if (sendsExtraCopy != loss.isLossy()) {
+            sendsExtraCopy = loss.isLossy();
+            writeStream(createControl(sendsExtraCopy ? Kind.LOSSY : Kind.CLEAN), nowMs);
+        }
     }
 
     @Override

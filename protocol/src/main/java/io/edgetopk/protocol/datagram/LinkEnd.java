@@ -50,10 +50,14 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     final FrameSequencer frames = new FrameSequencer();
     final ResponseTimeout timeout = new ResponseTimeout();
+    final LossEstimator loss = new LossEstimator();
     private final StreamCodec streamCodec = new StreamCodec();
     private @Nullable DatagramCodec datagramCodec;
     private Output output = new Output();
     private boolean usesDatagrams;
+
+    /** The coordinator decides it for both directions, because only a site sends enough datagrams to measure the loss. */
+    boolean sendsExtraCopy;
 
     private long gapDeadlineMs = NEVER;
     private long requestedAtMs;
@@ -106,9 +110,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         }
         if (isDatagram) {
             sendDatagram(packet, nowMs);
-            if (delivery == Delivery.URGENT && hasCapacity(nowMs)) {
-                sendDatagram(packet, nowMs);
-            }
+            int copyCount = (delivery == Delivery.URGENT ? 1 : 0) + (sendsExtraCopy && !isOnStream ? 1 : 0);
+            sendCopies(packet, copyCount, nowMs);
         }
         if (isOnStream) {
             writeStream(packet, nowMs);
@@ -154,8 +157,14 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             }
             resetRequests();
         }
+        boolean isNewest = codec.getHighestReceived() > highestReceived;
+        if (isNewest) {
+            loss.addPacket(codec.getHighestReceived() > highestReceived + 1);
+        } else {
+            loss.addReorderedPacket();
+        }
         handlePacket(packet, true, nowMs);
-        return codec.getHighestReceived() > highestReceived ? Receipt.NEWEST : Receipt.REORDERED;
+        return isNewest ? Receipt.NEWEST : Receipt.REORDERED;
     }
 
     /** Handles the end of the TLS connection. The driver then calls only the timer, until there is no deadline. */
@@ -176,7 +185,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
+        // The peer responds to each copy. A second failure would make the report late, and is rare enough to cost nothing.
+        int copyCount = unansweredRequestCount > 0 ? 2 : loss.hasRecentLoss() && usesStream ? 1 : 0;
         requestByDatagram(nowMs);
+        sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);
         if (usesStream) {
             requestOnStream(nowMs);
@@ -283,6 +295,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         observePacket(packet, isDatagram, output.receivedFrames().size() > deliveredCount, nowMs);
         if (unansweredRequestCount == 0 && getMissingSinceMs() > nowMs) {
             nextRequestMs = Long.MIN_VALUE;
+        }
+    }
+
+    private void sendCopies(Packet packet, int copyCount, long nowMs) {
+        for (int copy = 0; copy < copyCount && hasCapacity(nowMs); copy++) {
+            sendDatagram(packet, nowMs);
         }
     }
 

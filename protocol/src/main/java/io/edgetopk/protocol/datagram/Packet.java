@@ -27,7 +27,11 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         /** Either end: all further frames use TLS. */
         STOP,
         /** A frame without a number. The sequence is how many frames must be delivered before it. */
-        BULK
+        BULK,
+        /** Coordinator to site: send one more copy of each datagram that has a frame. */
+        LOSSY,
+        /** Coordinator to site: ends {@link #LOSSY}. */
+        CLEAN
     }
 
     static Packet createControl(Kind kind, long acknowledgement) {

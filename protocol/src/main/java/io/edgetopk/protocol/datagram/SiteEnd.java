@@ -114,6 +114,8 @@ public final class SiteEnd extends LinkEnd {
             throw new MalformedDataException("a coordinator must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.CLOSE) {
             hasTimedOut = true;
+        } else if (packet.kind() == Kind.LOSSY || packet.kind() == Kind.CLEAN) {
+            sendsExtraCopy = packet.kind() == Kind.LOSSY;
         } else if (packet.kind() == Kind.OFFER && acceptsOffers) {
             MalformedDataException.checkRange(
                     "offer length", packet.payload().length, DatagramCodec.OFFER_BYTES, DatagramCodec.OFFER_BYTES);

@@ -55,6 +55,35 @@ final class LinkEndTest {
         assertThat(link.siteEnd.usesDatagrams()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,1", "10,2"})
+    void sendsASecondCopyOnlyWhileTheLinkIsLossy(int lossInterval, int expectedCopyCount) {
+        link.site.datagramDelaysMs =
+                () -> link.site.sentDatagrams.size() % lossInterval == 0 ? List.of() : List.of(ONE_WAY_MS);
+        link.runTicks(250);
+        assertThat(countCopiesOfAReport()).isEqualTo(expectedCopyCount);
+        link.runTicks(150);
+        assertThat(countCopiesOfAReport()).isEqualTo(1);
+    }
+
+    @Test
+    void outageDoesNotMakeTheLinkLossy() {
+        link.site.blockDatagrams(true);
+        for (int index = 0; index < 20; index++) {
+            link.site.send(new byte[1], Delivery.STREAM);
+        }
+        link.site.blockDatagrams(false);
+        link.runTicks(2);
+        assertThat(countCopiesOfAReport()).isEqualTo(1);
+    }
+
+    @Test
+    void secondRequestSurvivesTheLossOfTwoResponses() {
+        link.site.streamDelayMs = () -> 5000;
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() <= 4 ? List.of() : List.of(ONE_WAY_MS);
+        assertThat(link.runTicks(1)).isEqualTo(2 * REPAIR_MS - ONE_WAY_MS);
+    }
+
     @Test
     void recoversFromAnOutageWithoutWaitingForTcp() {
         link.runFor(1 + ONE_WAY_MS);
@@ -212,6 +241,14 @@ final class LinkEndTest {
             datagramCount += pair.site.sentDatagrams.size();
         }
         assertThat(datagramCount).as("the faults must leave datagrams in use").isGreaterThan(20_000);
+    }
+
+    /** Ends the loss. */
+    private int countCopiesOfAReport() {
+        link.site.blockDatagrams(false);
+        link.site.sentDatagrams.clear();
+        link.runTicks(1);
+        return link.site.sentDatagrams.size();
     }
 
     /** Some copies are so late that the counters in their headers have wrapped around. */

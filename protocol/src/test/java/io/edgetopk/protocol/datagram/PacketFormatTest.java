@@ -74,6 +74,7 @@ final class PacketFormatTest {
         var link = new LinkPair();
         link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() % 5 == 4 ? List.of() : List.of(40);
         link.runTicks(30);
+        int blockedIndex = link.site.sentDatagrams.size();
         link.site.blockDatagrams(true);
         link.site.send(FRAME, Delivery.ROUTINE);
         List<byte[]> sent = link.site.sentDatagrams;
@@ -83,7 +84,7 @@ final class PacketFormatTest {
         for (int count = 0; count < 50_000; count++) {
             int index = random.nextBoolean() ? sent.size() - 1 : random.nextInt(sent.size());
             byte[] datagram = mutate(sent.get(index), random);
-            boolean wasDelivered = index % 5 != 3 && index < sent.size() - 1;
+            boolean wasDelivered = index % 5 != 3 && index < blockedIndex;
             if (wasDelivered || !Arrays.equals(datagram, sent.get(index))) {
                 assertThat(link.coordinatorEnd.handleDatagram(datagram, link.nowMs))
                         .isEqualTo(Receipt.REJECTED);
