@@ -200,6 +200,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
                     link.getPeer().id());
             return;
         }
+        link.prepareDatagrams();
         submitStep(
                 nowMs -> protocol.handleConnected(link.getId(), link.getPeer().id(), nowMs));
     }

@@ -25,7 +25,7 @@ public final class CoordinatorEnd extends LinkEnd {
     /** A site retries a connection as often. */
     private static final long CLOSE_INTERVAL_MS = 500;
 
-    private static final Set<Kind> OWN_KINDS = EnumSet.of(Kind.OFFER, Kind.CLOSE, Kind.LOSSY, Kind.CLEAN);
+    private static final Set<Kind> OWN_KINDS = EnumSet.of(Kind.OFFER, Kind.KEYS, Kind.CLOSE, Kind.LOSSY, Kind.CLEAN);
 
     private final int connectionId;
     private final RandomGenerator keySource;
@@ -33,6 +33,7 @@ public final class CoordinatorEnd extends LinkEnd {
     private long nextOfferMs = Long.MIN_VALUE;
     private long offeredAtMs = NEVER;
     private long startedAtMs;
+    private long addressValidUntilMs = Long.MIN_VALUE;
 
     /** When the first test of the offer arrived, if that was so late that the site may have repeated it. */
     private long lateTestAtMs = NEVER;
@@ -57,13 +58,22 @@ public final class CoordinatorEnd extends LinkEnd {
         expectedAtMs = nowMs;
         nextTickMs = nowMs + delayMs;
         if (!usesDatagrams() && nowMs >= nextOfferMs) {
-            byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
-            installKeys(new DatagramCodec(offer, true));
-            writeStream(new Packet(Kind.OFFER, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
+            if (canReachPeer(nowMs)) { // The keys work, and new ones would make the datagrams in flight unreadable.
+                writeStream(createControl(Kind.OFFER), nowMs);
+            } else {
+                sendNewKeys(Kind.OFFER, nowMs);
+            }
             offeredAtMs = nowMs;
             lateTestAtMs = NEVER;
             nextOfferMs = nowMs + offerIntervalMs;
             offerIntervalMs = Math.min(2 * offerIntervalMs, MAX_OFFER_INTERVAL_MS);
+        }
+    }
+
+    /** Gives the site keys ahead of time, so that a session can start on both paths. */
+    public void prepareKeys(long nowMs) {
+        if (!hasKeys()) {
+            sendNewKeys(Kind.KEYS, nowMs);
         }
     }
 
@@ -135,7 +145,7 @@ public final class CoordinatorEnd extends LinkEnd {
                 timeout.addSample(Math.min(nowMs - lateTestAtMs, ResponseTimeout.INITIAL_MS));
             }
             startDatagrams(nowMs);
-        } else if (isDatagram && offeredAtMs != NEVER) {
+        } else if (isDatagram && packet.kind() == Kind.REQUEST && offeredAtMs != NEVER) {
             if (nowMs - offeredAtMs < ResponseTimeout.INITIAL_MS) {
                 timeout.addSample(nowMs - offeredAtMs);
             } else {
@@ -143,6 +153,7 @@ public final class CoordinatorEnd extends LinkEnd {
             }
             offeredAtMs = NEVER;
         }
+        addressValidUntilMs = isDatagram ? nowMs + SETUP_MS : addressValidUntilMs;
         if (hasDeliveredFrame) {
             if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
                 timeout.addSample(nowMs - nextTickMs);
@@ -161,6 +172,11 @@ public final class CoordinatorEnd extends LinkEnd {
     }
 
     @Override
+    boolean canReachPeer(long nowMs) {
+        return nowMs < addressValidUntilMs;
+    }
+
+    @Override
     void startDatagrams(long nowMs) {
         super.startDatagrams(nowMs);
         startedAtMs = nowMs;
@@ -174,6 +190,12 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
         }
         nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private void sendNewKeys(Kind kind, long nowMs) {
+        byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
+        installKeys(new DatagramCodec(offer, true));
+        writeStream(new Packet(kind, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
     }
 
     private boolean isHeartbeatDue(long nowMs) {

@@ -2,7 +2,10 @@ package io.edgetopk.protocol.datagram;
 
 /** How a frame travels on a link that uses datagrams. Every frame arrives once, and in order except as {@link #BULK} says. */
 public enum Delivery {
-    /** On the TLS stream, and in a datagram too, so that a stalled stream holds up no later frame. */
+    /**
+     * On the TLS stream, and in a datagram too, so that a stalled stream holds up no later frame. On a link that has keys but
+     * does not use datagrams yet, so are all frames of the next two seconds.
+     */
     STREAM,
     /** In one datagram, if it fits. */
     ROUTINE,

@@ -23,6 +23,9 @@ final class FrameSequencer {
         /** True once it was also written to TLS, which will deliver it. */
         boolean isOnStream;
 
+        /** True once it was sent as a datagram beside a stream that carries all frames. */
+        boolean hasBackupCopy;
+
         private SentFrame(long sequence, byte[] bytes, long sentAtMs) {
             this.sequence = sequence;
             this.bytes = bytes;

@@ -31,6 +31,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** A missing frame may have been overtaken by this much, without being lost. */
     private static final long REORDERING_MS = 20;
 
+    /** From the first frame of a session's set-up until its path has been tested. */
+    static final long SETUP_MS = 2000;
+
     /** The IP and UDP headers. */
     private static final int PACKET_HEADER_BYTES = 28;
 
@@ -78,6 +81,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     private double linkIdleAtMs = Double.NEGATIVE_INFINITY;
 
     private long lastSentMs;
+    private long setupEndMs = Long.MIN_VALUE;
 
     public final Output takeOutput() {
         Output taken = output;
@@ -105,13 +109,17 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
                 && packet.sequence() - frames.getAcknowledgedCount() < DatagramCodec.MAX_FRAMES_AHEAD;
         boolean isDatagram = usesDatagrams && fits && hasCapacity(nowMs);
         boolean isOnStream = !isDatagram || delivery == Delivery.STREAM || delivery == Delivery.PROBE;
-        if (usesDatagrams && fits) {
+        if (datagramCodec != null && fits) {
             frames.retainUntilAcknowledged(packet.sequence(), frame, nowMs).isOnStream = isOnStream;
         }
         if (isDatagram) {
             sendDatagram(packet, nowMs);
             int copyCount = (delivery == Delivery.URGENT ? 1 : 0) + (sendsExtraCopy && !isOnStream ? 1 : 0);
             sendCopies(packet, copyCount, nowMs);
+        }
+        setupEndMs = delivery == Delivery.STREAM ? nowMs + SETUP_MS : setupEndMs;
+        if (!usesDatagrams && nowMs < setupEndMs && canReachPeer(nowMs)) {
+            sendBackupCopies(nowMs);
         }
         if (isOnStream) {
             writeStream(packet, nowMs);
@@ -204,6 +212,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns the unacknowledged frames that a request repeats, as they may be what the peer has missed. */
     abstract List<SentFrame> listFramesForRequest();
 
+    /** Returns true if this end knows an address at which a datagram may reach the peer. */
+    abstract boolean canReachPeer(long nowMs);
+
     /** Does what only this end does with an authentic packet. */
     abstract void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs);
 
@@ -225,6 +236,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns true if the end of the TLS connection may be the timeout of a write, which the peer has not noticed. */
     final boolean mayHaveTimedOut() {
         return isStreamRequestPending || (usesDatagrams && isStreamUnanswered);
+    }
+
+    final boolean hasKeys() {
+        return datagramCodec != null;
     }
 
     final void installKeys(DatagramCodec codec) {
@@ -298,13 +313,23 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         }
     }
 
+    /** A lost segment would delay a new session by TCP's timeout. Earlier frames go too, because delivery is in order. */
+    private void sendBackupCopies(long nowMs) {
+        for (SentFrame frame : frames.listUnacknowledged()) {
+            if (!frame.hasBackupCopy && hasCapacity(nowMs)) {
+                frame.hasBackupCopy = true;
+                sendDatagram(new Packet(Kind.DATA, frames.getReceivedCount(), frame.sequence, frame.bytes), nowMs);
+            }
+        }
+    }
+
     private void sendCopies(Packet packet, int copyCount, long nowMs) {
         for (int copy = 0; copy < copyCount && hasCapacity(nowMs); copy++) {
             sendDatagram(packet, nowMs);
         }
     }
 
-    private void resetRequests() {
+    final void resetRequests() {
         unansweredRequestCount = 0;
         failedRequestCount = 0;
     }

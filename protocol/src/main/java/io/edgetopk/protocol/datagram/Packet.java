@@ -20,7 +20,7 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         RESPONSE,
         /** Coordinator to site: the TLS connection has ended while the site did not respond. */
         CLOSE,
-        /** Coordinator to site: the payload is a connection id and new keys. */
+        /** Coordinator to site: test the path, with the connection id and new keys of the payload, if there is one. */
         OFFER,
         /** Site to coordinator: datagrams work in both directions. */
         START,
@@ -31,7 +31,9 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         /** Coordinator to site: send one more copy of each datagram that has a frame. */
         LOSSY,
         /** Coordinator to site: ends {@link #LOSSY}. */
-        CLEAN
+        CLEAN,
+        /** Coordinator to site: an {@link #OFFER} of keys without a test, for the start of a later session. */
+        KEYS
     }
 
     static Packet createControl(Kind kind, long acknowledgement) {

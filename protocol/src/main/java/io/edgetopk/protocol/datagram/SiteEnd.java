@@ -116,16 +116,30 @@ public final class SiteEnd extends LinkEnd {
             hasTimedOut = true;
         } else if (packet.kind() == Kind.LOSSY || packet.kind() == Kind.CLEAN) {
             sendsExtraCopy = packet.kind() == Kind.LOSSY;
-        } else if (packet.kind() == Kind.OFFER && acceptsOffers) {
-            MalformedDataException.checkRange(
-                    "offer length", packet.payload().length, DatagramCodec.OFFER_BYTES, DatagramCodec.OFFER_BYTES);
-            stopDatagrams(nowMs);
-            installKeys(new DatagramCodec(packet.payload(), false));
-            testPath(nowMs);
+        } else if ((packet.kind() == Kind.OFFER || packet.kind() == Kind.KEYS) && acceptsOffers) {
+            handleOffer(packet, nowMs);
         } else if (packet.kind() == Kind.RESPONSE && isDatagram && nextPathTestMs != NEVER) {
             nextPathTestMs = NEVER;
             startDatagrams(nowMs);
             writeStream(createControl(Kind.START), nowMs);
+        }
+    }
+
+    @Override
+    boolean canReachPeer(long nowMs) {
+        return true;
+    }
+
+    private void handleOffer(Packet packet, long nowMs) {
+        stopDatagrams(nowMs);
+        if (packet.payload().length > 0 || !hasKeys()) {
+            MalformedDataException.checkRange(
+                    "offer length", packet.payload().length, DatagramCodec.OFFER_BYTES, DatagramCodec.OFFER_BYTES);
+            installKeys(new DatagramCodec(packet.payload(), false));
+        }
+        resetRequests();
+        if (packet.kind() == Kind.OFFER) {
+            testPath(nowMs);
         }
     }
 

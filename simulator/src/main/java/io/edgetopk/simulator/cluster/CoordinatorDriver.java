@@ -68,6 +68,7 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
         siteIds.put(linkId, siteId);
         Socket.Listener listener = attachSocket(linkId, socket, () -> {});
         process.execute(() -> callProtocol(nowMs -> protocol.handleConnected(linkId, siteId, nowMs)));
+        process.schedule(0, () -> prepareDatagrams(linkId));
         return listener;
     }
 

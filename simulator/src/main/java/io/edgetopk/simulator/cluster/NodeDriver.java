@@ -98,6 +98,13 @@ abstract class NodeDriver<P extends LinkProtocol> {
         }
     }
 
+    final void prepareDatagrams(long linkId) {
+        SimulatedLink link = links.get(linkId);
+        if (link != null) {
+            link.prepareDatagrams();
+        }
+    }
+
     final Set<Long> getLinkIds() {
         return links.keySet();
     }

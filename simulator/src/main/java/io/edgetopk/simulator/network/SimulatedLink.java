@@ -96,6 +96,12 @@ public final class SimulatedLink {
         }
     }
 
+    public void prepareDatagrams() {
+        if (!isClosing && end instanceof CoordinatorEnd coordinator) {
+            callEnd(coordinator::prepareKeys);
+        }
+    }
+
     public boolean usesDatagrams() {
         return end.usesDatagrams();
     }

@@ -124,6 +124,13 @@ final class DatagramPath {
     }
 
     /** Thread-safe. */
+    void prepareKeys() {
+        if (end instanceof CoordinatorEnd coordinator) {
+            execute(coordinator::prepareKeys);
+        }
+    }
+
+    /** Thread-safe. */
     void handleDatagram(byte[] datagram, InetSocketAddress source) {
         if (queuePermits.tryAcquire()) {
             execute(nowMs -> {

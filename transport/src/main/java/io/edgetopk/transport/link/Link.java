@@ -115,6 +115,14 @@ public final class Link {
         }
     }
 
+    /** Gives the site the keys of datagrams, so that the first frames of a session can use UDP beside TLS. */
+    public void prepareDatagrams() {
+        DatagramPath path = datagramPath;
+        if (path != null) {
+            path.prepareKeys();
+        }
+    }
+
     /** Asks the site by UDP to probe its links, in case a firewall has dropped them. It needs the site's UDP address. */
     public void requestTest() {
         DatagramPath path = datagramPath;
