@@ -78,9 +78,9 @@ final class ElectionSwitch {
      * between its checks, and so takes up to twice as long.
      */
     synchronized void startElectionIfLeaderIsSilent(long timeoutMs) {
-        if (!isPaused && isLeaderSilent(timeoutMs)) {
+        if (!isPaused && getLeaderSilenceMs() >= timeoutMs) {
             synchronized (division) {
-                if (isLeaderSilent(timeoutMs)) {
+                if (getLeaderSilenceMs() >= timeoutMs) {
                     invokeMethod(changeToCandidate, false);
                 }
             }
@@ -108,13 +108,14 @@ final class ElectionSwitch {
         }
     }
 
-    private boolean isLeaderSilent(long timeoutMs) {
+    /** Returns the time since the leader's last request has ended, or 0 unless this replica follows one. */
+    long getLeaderSilenceMs() {
         DivisionInfo info = division.getInfo();
         if (!info.isFollower() || info.getLeaderId() == null) {
-            return false;
+            return 0;
         }
         var follower = info.getRoleInfoProto().getFollowerInfo();
-        return follower.getOutstandingOp() == 0 && follower.getLeaderInfo().getLastRpcElapsedTimeMs() >= timeoutMs;
+        return follower.getOutstandingOp() == 0 ? follower.getLeaderInfo().getLastRpcElapsedTimeMs() : 0;
     }
 
     private Method resolveMethod(String name, Class<?>... parameterTypes) {

@@ -284,6 +284,10 @@ final class RaftNode implements Closeable {
         electionSwitch.restartStalledCandidate();
     }
 
+    long getLeaderSilenceMs() {
+        return electionSwitch.getLeaderSilenceMs();
+    }
+
     void startElectionIfLeaderIsSilent(long timeoutMs) {
         electionSwitch.startElectionIfLeaderIsSilent(timeoutMs);
     }

@@ -43,6 +43,9 @@ public interface ReplicatedStateMachine {
 
     void handleLeadershipChanged(Leadership leadership);
 
+    /** Reports that the leader has been silent for unusually long, so that an election may follow. */
+    default void handleLeaderSuspected() {}
+
     /** Reports that the replica has stopped and that the process must be restarted. */
     void handleFatalError(Throwable cause);
 }

@@ -23,17 +23,25 @@ final class RoleMonitor {
     private final LogSyncMonitor logSync = new LogSyncMonitor();
     private final CommitStallMonitor commitStall;
     private final BiConsumer<Leadership, Leadership> onChange;
+    private final SilenceDetector silenceDetector;
+    private final Runnable onSuspicion;
     private volatile Leadership leadership = Leadership.NONE;
     private long lastPollMs;
     private long runningSinceMs;
 
-    /** @param onChange takes the previous and the current leadership */
+    /**
+     * @param onChange takes the previous and the current leadership
+     * @param onSuspicion runs when the leader has been silent for unusually long
+     */
     RoleMonitor(
             ReplicaSettings settings,
             RaftNode node,
             CandidacyGuard candidacyGuard,
             DiskSpaceMonitor diskSpace,
-            BiConsumer<Leadership, Leadership> onChange) {
+            BiConsumer<Leadership, Leadership> onChange,
+            Runnable onSuspicion) {
+        this.onSuspicion = onSuspicion;
+        silenceDetector = new SilenceDetector(settings.electionTimeoutMs());
         this.settings = settings;
         this.node = node;
         this.candidacyGuard = candidacyGuard;
@@ -103,7 +111,12 @@ final class RoleMonitor {
                 .filter(id -> id.compareTo(settings.id()) < 0 && !id.equals(leadership.leaderId()))
                 .count();
         long timeoutMs = settings.electionTimeoutMs() + earlierCount * stepMs;
-        if (nowMs - runningSinceMs >= timeoutMs) {
+        long silenceMs = Math.min(nowMs - runningSinceMs, node.getLeaderSilenceMs());
+        if (silenceDetector.addSample(silenceMs, nowMs)) {
+            LOG.info("Leader {} has been silent for {} ms", leadership.leaderId(), silenceMs);
+            onSuspicion.run();
+        }
+        if (silenceMs >= timeoutMs) {
             node.startElectionIfLeaderIsSilent(timeoutMs);
         }
     }

@@ -181,6 +181,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     @Override
+    public void handleLeaderSuspected() {
+        submitStep(protocol::handleLeaderSuspected);
+    }
+
+    @Override
     public void handleFatalError(Throwable cause) {
         hasFailed = true;
         environment.handleFatalError(cause);

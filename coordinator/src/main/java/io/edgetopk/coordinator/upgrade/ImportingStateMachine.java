@@ -151,6 +151,11 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     /** A leader has applied every entry of the earlier terms, so it knows whether the log needs an import. */
     @Override
+    public void handleLeaderSuspected() {
+        live.handleLeaderSuspected();
+    }
+
+    @Override
     public synchronized void handleLeadershipChanged(Leadership current) {
         leadership = current;
         if (current.isSelf() && findImportReason().isPresent()) {

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.coordinator.leader.CopyCollector;
 import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LinkProtocol;
@@ -69,6 +70,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             CountReply.class,
             Message.ConfirmationRequest.class,
             Message.Fragment.class,
+            Message.ReportCopies.class,
             Message.MergeRequest.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
@@ -84,6 +86,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private final Map<Long, SiteLink> links = new LinkedHashMap<>();
 
     private final Map<Long, Fragments> fragments = new HashMap<>();
+
+    private final CopyCollector copies = new CopyCollector();
 
     private ReplicatedState state = new ReplicatedState();
     private @Nullable Leader leader;
@@ -164,11 +168,20 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, runner, electionTimeoutMs, nowMs, output);
+                leader = new Leader(state, links, batcher, copies, runner, electionTimeoutMs, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
         });
+    }
+
+    /** Call once when the leader has been silent for longer than usual, well before an election. A false alarm costs only bytes. */
+    public Output handleLeaderSuspected(long nowMs) {
+        Output output = Output.create();
+        if (leader == null) {
+            copies.requestCopies(state, links.values(), nowMs, output);
+        }
+        return output;
     }
 
     /** Call when a proposal has failed or timed out. It is proposed again, and takes effect at most once. */
@@ -202,6 +215,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             command = refusal.isEmpty() ? conditional.command() : new Command.Barrier(Command.Barrier.Cause.READ);
         }
         ReplicatedState.Result result = state.apply(stamp, command, runner);
+        copies.removeExpired(nowMs);
         lastCommandError = refusal.orElse(result.error());
         Output output =
                 stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), null, false, nowMs) : Output.create();
@@ -441,8 +455,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
             handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
         } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
-        } else if (leader != null) {
-            leader.handleMessage(link, message, nowMs, output);
+        } else {
+            if (message instanceof Message.ReportCopies received) {
+                copies.handleCopies(linkId, received, nowMs);
+            }
+            if (leader != null) {
+                leader.handleMessage(link, message, nowMs, output);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.message;
 
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.link.KeyNames;
@@ -289,6 +290,24 @@ public sealed interface Message {
      * @param leaderId the replica that does, or empty if none is known yet
      */
     record FollowerNotice(long term, String leaderId) implements Message {}
+
+    /**
+     * Follower to site: the leader is silent, so its successor may need the reports that the log lacks.
+     *
+     * @param sequences by ranking id, that of the site's last certificate which this replica has applied
+     */
+    record CopyRequest(SortedMap<Integer, Long> sequences) implements Message {}
+
+    /** Site to every follower, outside a session: the answer to a {@link CopyRequest}. Each ranking's copies are consecutive. */
+    record ReportCopies(int generation, List<ReportCopy> copies) implements Message {}
+
+    /**
+     * One certificate of a stream, in a form that depends on no session.
+     *
+     * @param baseDigest that of the certificate before it, as in {@link StreamStart}
+     * @param plans those that the certificate has adopted
+     */
+    record ReportCopy(int rankingId, int streamNumber, long sequence, int baseDigest, List<Payload> plans, Payload diff) {}
 
     /**
      * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and

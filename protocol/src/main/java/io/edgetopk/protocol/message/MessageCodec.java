@@ -70,7 +70,9 @@ public final class MessageCodec {
         FRAGMENT,
         MERGE_REQUEST,
         MERGE_REPLY,
-        PUBLISHED
+        PUBLISHED,
+        COPY_REQUEST,
+        REPORT_COPIES
     }
 
     private MessageCodec() {}
@@ -117,6 +119,12 @@ public final class MessageCodec {
         } else if (message instanceof Message.Published published) {
             writer.writeEnum(Type.PUBLISHED);
             writer.writeUnsigned(published.version());
+        } else if (message instanceof Message.CopyRequest request) {
+            writer.writeEnum(Type.COPY_REQUEST);
+            CopyCodec.writeRequest(writer, request);
+        } else if (message instanceof Message.ReportCopies copies) {
+            writer.writeEnum(Type.REPORT_COPIES);
+            CopyCodec.writeCopies(writer, copies);
         } else if (message instanceof RateLimit limit) {
             writer.writeEnum(Type.RATE_LIMIT);
             writer.writeUnsigned(limit.bytesPerSecond());
@@ -185,6 +193,8 @@ public final class MessageCodec {
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned(), reader.readString());
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PUBLISHED -> new Message.Published(reader.readUnsigned());
+            case COPY_REQUEST -> CopyCodec.readRequest(reader);
+            case REPORT_COPIES -> CopyCodec.readCopies(reader);
             case PROBE -> new Probe();
             case FORK_CHECK -> new ForkCheck(reader.readLong(), reader.readUnsigned());
             case COUNT_QUERY -> new CountQuery(reader.readUnsigned(), reader.readInt("ranking id"), reader.readKey());

@@ -1,5 +1,8 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.message.Message.ReportCopy;
+import io.edgetopk.protocol.codec.Payload;
+import java.util.List;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayDeque;
@@ -16,7 +19,14 @@ final class CertificateStream {
     /** Large certificates shorten the history, which bounds its memory to about 50 MB. */
     private static final int MAX_HISTORY_ENTRIES = 1_000_000;
 
+    /** Two ticks, each with a round. */
+    private static final int COPY_COUNT = 4;
+
     private final Deque<SiteCertificate> history = new ArrayDeque<>();
+
+    /** Those of the last certificates in the history. */
+    private final Deque<ReportCopy> copies = new ArrayDeque<>();
+
     private StreamId id;
     private long sequence;
 
@@ -43,6 +53,23 @@ final class CertificateStream {
         history.add(certificate);
     }
 
+    /** Returns the copies of all certificates after {@code baseSequence}, or none if one is not kept. */
+    List<ReportCopy> listCopiesAfter(long baseSequence) {
+        return baseSequence < sequence - copies.size()
+                ? List.of()
+                : copies.stream().filter(copy -> copy.sequence() > baseSequence).toList();
+    }
+
+    /** Appends the certificate of {@code result}, which has adopted {@code plans}, and keeps a copy of its report. */
+    void appendReport(int rankingId, List<Payload> plans, CertificateBuilder.Result result) {
+        int baseDigest = CertificateCodec.computeDigest(getLatest().certificate());
+        append(result.certificate());
+        copies.addLast(new ReportCopy(rankingId, id.number(), sequence, baseDigest, plans, result.payload()));
+        if (copies.size() > COPY_COUNT) {
+            copies.removeFirst();
+        }
+    }
+
     void append(SiteCertificate certificate) {
         sequence++;
         history.addLast(certificate);
@@ -59,6 +86,7 @@ final class CertificateStream {
 
     /** Makes certificate {@code baseSequence} the latest. If that is impossible, starts a new stream and returns false. */
     boolean rewindTo(long baseSequence, int baseDigest) {
+        copies.removeIf(copy -> copy.sequence() > baseSequence);
         while (sequence > baseSequence && !history.isEmpty()) {
             history.removeLast();
             sequence--;
@@ -77,6 +105,7 @@ final class CertificateStream {
     void startNewStream() {
         id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
+        copies.clear();
         sequence = 0;
     }
 }

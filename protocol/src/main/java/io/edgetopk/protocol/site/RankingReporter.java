@@ -229,7 +229,7 @@ final class RankingReporter {
         if (isClosed) {
             return;
         }
-        stream.certificates.append(result.certificate());
+        stream.certificates.appendReport(ranking.id(), request.plans(), result);
         hasWaitingKeys = result.hasWaitingKeys();
         hasUnsentPart = true;
         builtAtMs = nowMs;

@@ -58,6 +58,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private final LeaderLocator locator;
     private final IngestGate gate;
+    private final CopyResponder copyResponder;
 
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
@@ -82,6 +83,7 @@ public final class SiteProtocol implements LinkProtocol {
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log);
+        copyResponder = new CopyResponder(settings.linkBytesPerSecond());
         retainedCountsIds = log.getRegistration()
                 .map(saved -> saved.findRetainedCountsIds(settings.labels()))
                 .orElse(Set.of());
@@ -287,6 +289,8 @@ public final class SiteProtocol implements LinkProtocol {
             mergeReplyListener.accept(reply);
         } else if (message instanceof FollowerNotice notice) {
             locator.handleFollowerNotice(linkId, notice, nowMs);
+        } else if (message instanceof Message.CopyRequest request) {
+            sendReportCopies(request, nowMs, output);
         } else if (message instanceof Probe) {
             probeAllLinks(nowMs, output);
         } else if (message instanceof ForkCheck check) {
@@ -480,6 +484,15 @@ public final class SiteProtocol implements LinkProtocol {
             locator.followLeader(linkId, 0, 0, false, nowMs);
             sendForkCheck(linkId, output);
         }
+    }
+
+    /** Any follower may win the election, and the request of one may be lost. */
+    private void sendReportCopies(Message.CopyRequest request, long nowMs, Output output) {
+        log.getRegistration()
+                .flatMap(saved -> copyResponder.respond(request, streams, saved.generation(), nowMs))
+                .ifPresent(copies -> locator.getDirectLinkIds().stream()
+                        .filter(linkId -> !locator.isLeaderLink(linkId))
+                        .forEach(linkId -> send(linkId, copies, Delivery.STREAM, output)));
     }
 
     /** A refused process may have saved events while it could not reach the leader. */

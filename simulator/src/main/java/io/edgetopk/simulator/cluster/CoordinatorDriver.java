@@ -21,6 +21,9 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     private static final long MIN_LEADER_TIMEOUT_US = 300 * MILLISECOND_US;
     private static final long MAX_LEADER_TIMEOUT_US = 3 * SECOND_US;
 
+    /** The leader is suspected 100 to 150 ms after its failure. */
+    private static final int SUSPICIOUS_HEARTBEAT_COUNT = 3;
+
     private final Cluster cluster;
     private final CoordinatorNode node;
     private final IdentityHashMap<byte[], Consumer<CoordinatorProtocol>> applyHandlers = new IdentityHashMap<>();
@@ -30,6 +33,7 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     private long believedTerm;
     private @Nullable CoordinatorNode believedLeader;
     private long leaderDeadlineUs;
+    private int missedHeartbeatCount;
 
     CoordinatorDriver(Cluster cluster, CoordinatorNode node, SimulatedProcess process, CoordinatorProtocol protocol) {
         super(protocol, node.getHost(), process, cluster.getObserver());
@@ -73,6 +77,7 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     }
 
     void handleHeartbeat(long term, @Nullable CoordinatorNode leader) {
+        missedHeartbeatCount = 0;
         leaderDeadlineUs = process.getScheduler().getNowUs()
                 + cluster.getRandom().nextLong(MIN_LEADER_TIMEOUT_US, MAX_LEADER_TIMEOUT_US);
         if (term != believedTerm || leader != believedLeader) {
@@ -81,6 +86,9 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     }
 
     void handleMissedHeartbeat() {
+        if (++missedHeartbeatCount == SUSPICIOUS_HEARTBEAT_COUNT) {
+            callProtocol(protocol::handleLeaderSuspected);
+        }
         if (believedLeader != null && process.getScheduler().getNowUs() >= leaderDeadlineUs) {
             cluster.getLog().handleResignation(node);
             changeLeader(believedTerm, null);

@@ -67,6 +67,9 @@ final class Admission {
 
     private final Map<ProcessId, Integer> openingCounts = new HashMap<>();
 
+    /** By site id, the link of its last {@link Open} in this term. */
+    private final Map<String, SiteLink> openedLinks = new HashMap<>();
+
     /** The processes that reported to the previous leader have until {@code aliveUntilMs} to reach this one. */
     Admission(ReplicatedState state, Batcher batcher, long aliveUntilMs) {
         this.state = state;
@@ -86,6 +89,7 @@ final class Admission {
         Hello hello = link.hello();
         boolean isCatalogNewer = hello.catalog().isNewerThan(state.rankings.getCatalog());
         openingLinks.add(link);
+        openedLinks.put(link.siteId(), link);
         openingCounts.merge(ProcessId.of(link), 1, Integer::sum);
         batcher.add(
                 new Open(
@@ -103,6 +107,16 @@ final class Admission {
                         hello.publishedVersion()),
                 dueMs);
         return true;
+    }
+
+    boolean hasProposedOpen(String siteId) {
+        return openedLinks.containsKey(siteId);
+    }
+
+    /** Returns true if the process of {@code link} has asked for a session on that link or a newer one. */
+    boolean isSuperseded(SiteLink link) {
+        SiteLink opened = openedLinks.get(link.siteId());
+        return opened != null && opened.id() >= link.id() && ProcessId.of(opened).equals(ProcessId.of(link));
     }
 
     /** Returns them newest first. */

@@ -48,10 +48,10 @@ import java.util.function.Supplier;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
- * opens sessions, {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
+ * opens sessions, after {@link ReportRecovery} has proposed what the last leader lost. {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
  * FlowController} pace the sites, and {@link ReachabilityMonitor} flags those that are overdue.
  *
- * <p>Nothing here is replicated, and nothing here can make an answer wrong.
+ * <p>Nothing here is replicated.
  */
 public final class Leader {
 
@@ -74,6 +74,7 @@ public final class Leader {
     private final Map<Long, SiteLink> links;
     private final Batcher batcher;
     private final Admission admission;
+    private final ReportRecovery recovery;
     private final ProcessConfirmer confirmer;
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
@@ -98,6 +99,7 @@ public final class Leader {
             ReplicatedState state,
             Map<Long, SiteLink> links,
             Batcher batcher,
+            CopyCollector copies,
             ParallelRunner runner,
             int electionTimeoutMs,
             long nowMs,
@@ -106,6 +108,7 @@ public final class Leader {
         this.links = links;
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
+        recovery = new ReportRecovery(state, copies, admission, batcher);
         confirmer = new ProcessConfirmer(state.sites, batcher);
         schedule = new TickSchedule(electionTimeoutMs, nowMs);
         reachability = new ReachabilityMonitor(batcher);
@@ -114,7 +117,11 @@ public final class Leader {
         announcement = Announcement.of(state);
         announcedCatalog = state.rankings.getCatalog();
         nextScanMs = nowMs;
-        links.values().forEach(link -> handleHello(link, nowMs, output));
+        for (SiteLink link : links.values()) {
+            if (!recovery.holdLink(link, nowMs)) {
+                handleHello(link, nowMs, output);
+            }
+        }
     }
 
     public ProtocolStatistics getStatistics(long entryCount, int watchedKeyCount) {
@@ -124,12 +131,13 @@ public final class Leader {
 
     public long getNextDeadlineMs() {
         return publishingSinceMs.orElse(Math.min(
-                Math.min(nextScanMs, schedule.getNextTickMs()),
+                Math.min(Math.min(nextScanMs, getRecoveryDeadlineMs()), schedule.getNextTickMs()),
                 Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
     }
 
     /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
     public void handleHello(SiteLink link, long nowMs, Output output) {
+        recovery.removeLink(link);
         Session session = sessions.get(link.siteId());
         // A site that replaces a link has been reporting until now, and its next tick must not wait for other hellos.
         if (admission.requestSession(link, session == null ? getLateTimeMs(nowMs) : nowMs, nowMs, output)
@@ -144,7 +152,9 @@ public final class Leader {
 
     public void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
-        if (session == null) {
+        if (message instanceof Message.ReportCopies) {
+            recovery.handleCopies(link, getLateTimeMs(nowMs), nowMs);
+        } else if (session == null) {
             if (message instanceof ForkCheck check) {
                 admission.compareWithMerge(link, check, getLateTimeMs(nowMs));
             }
@@ -201,6 +211,7 @@ public final class Leader {
         Session session = sessions.get(link.siteId());
         boolean hadSession = session != null && session.getLink().id() == link.id();
         admission.handleLinkClosed(link, hadSession);
+        recovery.removeLink(link);
         if (hadSession) {
             endSession(link.siteId());
         }
@@ -255,6 +266,9 @@ public final class Leader {
             schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
             delays.recordProofs(nowMs, output);
             publishingSinceMs = OptionalLong.empty();
+        }
+        if (nowMs >= getRecoveryDeadlineMs()) {
+            recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
         }
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
@@ -439,6 +453,10 @@ public final class Leader {
 
     private void renewHolder(Session session, long nowMs) {
         admission.renewHolder(session.getLink(), nowMs + schedule.getTickMs() + ReachabilityMonitor.TIMEOUT_MS);
+    }
+
+    private long getRecoveryDeadlineMs() {
+        return hasCommittedBatch ? recovery.getNextDeadlineMs() : Long.MAX_VALUE;
     }
 
     private long getLateTimeMs(long nowMs) {

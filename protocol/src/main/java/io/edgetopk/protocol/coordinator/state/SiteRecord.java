@@ -104,7 +104,7 @@ public final class SiteRecord {
         return lifecycle.isUnbound();
     }
 
-    boolean isAwaited() {
+    public boolean isAwaited() {
         return lifecycle.isAwaited();
     }
 
