@@ -259,6 +259,7 @@ public final class CoordinatorServer implements Closeable {
 
     private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {
         private final HistorySampler sampler = new HistorySampler();
+        private final WarmUpStarter warmUp = new WarmUpStarter();
 
         private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
@@ -303,6 +304,11 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public void handleBackupFrame(Link link, byte[] frame) {
             periodDriver.handleFrame(link, frame);
+        }
+
+        @Override
+        public void handleLinkOpened(int linkCount) {
+            warmUp.handleLinkCount(linkCount);
         }
 
         @Override

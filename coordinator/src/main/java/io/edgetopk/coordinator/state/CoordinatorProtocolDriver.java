@@ -65,6 +65,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         /** {@code frame} is one of {@link BackupCodec}. */
         void handleBackupFrame(Link link, byte[] frame);
 
+        /** Runs on an I/O thread. {@code linkCount} includes the new link. */
+        void handleLinkOpened(int linkCount);
+
         void handleLinkClosed(long linkId);
 
         void handleFatalError(Throwable cause);
@@ -199,6 +202,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public void handleConnected(Link link) {
         LOG.debug("Accepted {}", link);
         links.put(link.getId(), link);
+        environment.handleLinkOpened(links.size());
         if (link.isPeerOfOldRelease()) {
             LOG.warn(
                     "Site {} runs release 0.4 or older, and is stale until it is upgraded",
