@@ -158,6 +158,12 @@ final class TestCluster {
         handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, "c1", true, nowMs));
     }
 
+    /** Makes the replica a follower that suspects its leader. Its uncommitted batch is lost. */
+    void stepDownAndSuspect() {
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, null, false, nowMs));
+        handleCoordinatorOutput(coordinator.handleLeaderSuspected(nowMs));
+    }
+
     void restart(TestSite site) {
         disconnect(site);
         start(site);

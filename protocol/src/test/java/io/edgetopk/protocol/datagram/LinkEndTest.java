@@ -146,6 +146,35 @@ final class LinkEndTest {
     }
 
     @Test
+    void sessionStartsWithoutWaitingForLostSegments() {
+        LinkPair idle = createIdleLinkWithKeys();
+        idle.site.streamDelayMs = () -> 1000;
+        idle.coordinator.streamDelayMs = () -> 1000;
+        idle.site.send(new byte[] {1}, Delivery.PROBE);
+        idle.coordinator.send(new byte[] {2}, Delivery.STREAM);
+        assertThat(idle.site.sentDatagrams).isEmpty();
+        assertThat(idle.coordinator.sentDatagrams).as("without an address").isEmpty();
+
+        idle.site.send(new byte[] {3}, Delivery.STREAM);
+        idle.runFor(ONE_WAY_MS);
+        idle.coordinator.send(new byte[] {4}, Delivery.STREAM);
+        idle.runFor(ONE_WAY_MS);
+        idle.site.send(new byte[] {5}, Delivery.ROUTINE);
+        idle.runFor(ONE_WAY_MS);
+
+        assertThat(idle.coordinator.receivedFrames).containsExactlyElementsOf(idle.site.sentFrames);
+        assertThat(idle.site.receivedFrames).containsExactlyElementsOf(idle.coordinator.sentFrames);
+    }
+
+    @Test
+    void keysAloneCauseNoTraffic() {
+        LinkPair idle = createIdleLinkWithKeys();
+        assertThat(idle.coordinator.streamWrites).hasSize(1);
+        assertThat(idle.site.streamWrites).isEmpty();
+        assertThat(idle.site.sentDatagrams).isEmpty();
+    }
+
+    @Test
     void probeEndsASilentLinkButNotOneWithoutUdp() {
         link.site.blockDatagrams(true);
         link.site.send(new byte[1], Delivery.PROBE);
@@ -241,6 +270,14 @@ final class LinkEndTest {
             datagramCount += pair.site.sentDatagrams.size();
         }
         assertThat(datagramCount).as("the faults must leave datagrams in use").isGreaterThan(20_000);
+    }
+
+    private static LinkPair createIdleLinkWithKeys() {
+        var idle = new LinkPair();
+        idle.coordinatorEnd.prepareKeys(idle.nowMs);
+        idle.coordinator.flush();
+        idle.runFor(600_000);
+        return idle;
     }
 
     /** Ends the loss. */
