@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
@@ -51,6 +50,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -97,7 +97,9 @@ public final class CoordinatorServer implements Closeable {
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new CoordinatorProtocolDriver(
                 new CoordinatorProtocol(
-                        settings.ranking(), tasks -> tasks.parallelStream().forEach(Runnable::run), settings.electionTimeoutMs()),
+                        settings.ranking(),
+                        tasks -> tasks.parallelStream().forEach(Runnable::run),
+                        settings.electionTimeoutMs()),
                 recentStates,
                 new DriverEnvironment());
         replica = new RaftReplica(

@@ -30,7 +30,12 @@ public record Output(
     /** Returns an empty output whose lists are mutable. */
     public static Output create() {
         return new Output(
-                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
     }
 
     public void addAll(Output other) {

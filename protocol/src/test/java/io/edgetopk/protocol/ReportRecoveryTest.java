@@ -62,8 +62,7 @@ class ReportRecoveryTest {
 
     @Test
     void siteWhoseCopiesAreOverdueGetsItsSessionAndDelaysNoOther() {
-        cluster.extraDelayMs =
-                (site, message) -> site != first && message instanceof Message.CopyRequest ? 400 : 0;
+        cluster.extraDelayMs = (site, message) -> site != first && message instanceof Message.CopyRequest ? 400 : 0;
         loseReports(1);
         cluster.runFor(200);
 
@@ -83,7 +82,12 @@ class ReportRecoveryTest {
     @Test
     void copyOfAnotherStreamIsIgnored() {
         assertCopiesAreIgnored(copy -> new ReportCopy(
-                copy.rankingId(), copy.streamNumber() + 1, copy.sequence(), copy.baseDigest(), copy.plans(), copy.diff()));
+                copy.rankingId(),
+                copy.streamNumber() + 1,
+                copy.sequence(),
+                copy.baseDigest(),
+                copy.plans(),
+                copy.diff()));
     }
 
     private void assertCopiesAreIgnored(UnaryOperator<ReportCopy> mutation) {
@@ -119,7 +123,8 @@ class ReportRecoveryTest {
         }
         cluster.sent.clear();
         while (cluster.sent.stream()
-                .noneMatch(sent -> sent.site() == first && sent.message() instanceof Message.Report report && report.isTick())) {
+                .noneMatch(sent ->
+                        sent.site() == first && sent.message() instanceof Message.Report report && report.isTick())) {
             cluster.runFor(1);
         }
     }

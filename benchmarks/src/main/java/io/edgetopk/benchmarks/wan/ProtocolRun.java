@@ -1,6 +1,5 @@
 package io.edgetopk.benchmarks.wan;
 
-import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import static io.edgetopk.simulator.core.Scheduler.MILLISECOND_US;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 
@@ -12,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;

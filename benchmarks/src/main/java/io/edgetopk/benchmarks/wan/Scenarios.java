@@ -147,7 +147,13 @@ final class Scenarios {
             define("loss", "drifting-300ms-loss-5", DRIFTING, SLOW_LINKS, lose(0.05, 0)),
             define("loss", "flash-crowd-300ms-loss-5", FLASH_CROWD, SLOW_LINKS, lose(0.05, 0)),
             define("loss", "six-300ms-loss-5", SIX_SETTLED, scale(40, 60_000), SLOW_LINKS, lose(0.05, 0)),
-            define("loss", "six-loss-10", SIX_SETTLED, scale(40, 60_000), lose(0.1, 0), s -> s.roundTripsMs = List.of(80)),
+            define(
+                    "loss",
+                    "six-loss-10",
+                    SIX_SETTLED,
+                    scale(40, 60_000),
+                    lose(0.1, 0),
+                    s -> s.roundTripsMs = List.of(80)),
             define("paths", "drifting-bursts-100ms", DRIFTING, lose(0.01, 100)),
             define("paths", "drifting-bursts-500ms", DRIFTING, lose(0.01, 500)),
             define("paths", "drifting-600ms-loss", DRIFTING, lose(0.01, 0), s -> s.roundTripsMs = List.of(600)),
@@ -261,14 +267,16 @@ final class Scenarios {
      * {@code --interval 10} separates the two.
      */
     private static Consumer<Scenario> failOverOften(Consumer<ProtocolRun> fault) {
-        return measure(40, 200).andThen(act(0, ProtocolRun::useMeasuredElections)).andThen(s -> {
-            s.hasActiveFollowers = true;
-            for (int index = 0; index < 10; index++) {
-                double seconds = 43 + 20 * index + 0.05 * index * (index + 1) % 1;
-                s.actions.add(new Action(seconds, fault));
-                s.actions.add(new Action(seconds + 10, ProtocolRun::recoverReplicas));
-            }
-        });
+        return measure(40, 200)
+                .andThen(act(0, ProtocolRun::useMeasuredElections))
+                .andThen(s -> {
+                    s.hasActiveFollowers = true;
+                    for (int index = 0; index < 10; index++) {
+                        double seconds = 43 + 20 * index + 0.05 * index * (index + 1) % 1;
+                        s.actions.add(new Action(seconds, fault));
+                        s.actions.add(new Action(seconds + 10, ProtocolRun::recoverReplicas));
+                    }
+                });
     }
 
     private static Consumer<Scenario> rank(List<Ranking> rankings) {

@@ -135,7 +135,13 @@ public final class RaftReplica implements Closeable {
         node.setEffectListener(fenceRecord::recordSyncedState);
         recovery = new ReplicaRecovery(gate, fenceRecord, settings);
         candidacyGuard = new CandidacyGuard(node, gate, settings.id());
-        role = new RoleMonitor(settings, node, candidacyGuard, diskSpace, this::handleLeadershipChanged, stateMachine::handleLeaderSuspected);
+        role = new RoleMonitor(
+                settings,
+                node,
+                candidacyGuard,
+                diskSpace,
+                this::handleLeadershipChanged,
+                stateMachine::handleLeaderSuspected);
         monitor = new PeerMonitor(
                 settings, node, client, fenceRecord::formatProbe, stateMachine.getFormatVersion(), blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);

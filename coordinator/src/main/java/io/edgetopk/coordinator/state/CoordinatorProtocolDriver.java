@@ -1,8 +1,5 @@
 package io.edgetopk.coordinator.state;
 
-import io.edgetopk.protocol.LateSite;
-import java.util.Locale;
-import java.util.Collections;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
@@ -11,6 +8,7 @@ import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -20,8 +18,9 @@ import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

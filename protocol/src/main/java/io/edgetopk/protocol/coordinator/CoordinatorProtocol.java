@@ -1,13 +1,12 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.coordinator.leader.CopyCollector;
-import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.leader.Batcher;
+import io.edgetopk.protocol.coordinator.leader.CopyCollector;
 import io.edgetopk.protocol.coordinator.leader.Leader;
 import io.edgetopk.protocol.coordinator.leader.SiteLink;
 import io.edgetopk.protocol.coordinator.log.Command;
@@ -22,6 +21,7 @@ import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
 import io.edgetopk.protocol.link.Fragments;
+import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;

@@ -1,11 +1,11 @@
 package io.edgetopk.protocol.datagram;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's end of a link. It offers keys while reports are expected, and knows when each one is overdue. */

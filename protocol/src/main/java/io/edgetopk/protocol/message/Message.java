@@ -1,8 +1,8 @@
 package io.edgetopk.protocol.message;
 
-import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.ranking.EventCounts;
@@ -307,7 +307,8 @@ public sealed interface Message {
      * @param baseDigest that of the certificate before it, as in {@link StreamStart}
      * @param plans those that the certificate has adopted
      */
-    record ReportCopy(int rankingId, int streamNumber, long sequence, int baseDigest, List<Payload> plans, Payload diff) {}
+    record ReportCopy(
+            int rankingId, int streamNumber, long sequence, int baseDigest, List<Payload> plans, Payload diff) {}
 
     /**
      * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and

@@ -1,12 +1,12 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.message.Message.ReportCopy;
-import io.edgetopk.protocol.codec.Payload;
-import java.util.List;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.codec.Payload;
+import io.edgetopk.protocol.message.Message.ReportCopy;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * The certificates that a site has sent recently. Reports are not acknowledged, so a new session starts from whichever

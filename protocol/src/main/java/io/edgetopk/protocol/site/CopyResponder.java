@@ -38,7 +38,8 @@ final class CopyResponder {
             List<ReportCopy> copies =
                     stream.certificates.listCopiesAfter(request.sequences().getOrDefault(id, Long.MAX_VALUE));
             tails.add(new Tail(
-                    copies, copies.stream().mapToInt(CopyCodec::measureByteCount).sum()));
+                    copies,
+                    copies.stream().mapToInt(CopyCodec::measureByteCount).sum()));
         });
         tails.sort(Comparator.comparingInt(Tail::byteCount));
         List<ReportCopy> selected = new ArrayList<>();

@@ -16,6 +16,8 @@ class ProtocolWarmUpTest {
                 .hasSize(2)
                 .allMatch(ranking -> ranking.answer().status() == Answer.Status.LIVE)
                 .allMatch(ranking -> ranking.answer().ranking().size() == 20);
-        assertThat(coordinator.getStatistics().plans() + coordinator.getStatistics().rounds()).isPositive();
+        assertThat(coordinator.getStatistics().plans()
+                        + coordinator.getStatistics().rounds())
+                .isPositive();
     }
 }

@@ -8,7 +8,6 @@ import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.SimulatedLink;
 import io.edgetopk.simulator.network.Socket;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -116,7 +116,9 @@ final class Admission {
     /** Returns true if the process of {@code link} has asked for a session on that link or a newer one. */
     boolean isSuperseded(SiteLink link) {
         SiteLink opened = openedLinks.get(link.siteId());
-        return opened != null && opened.id() >= link.id() && ProcessId.of(opened).equals(ProcessId.of(link));
+        return opened != null
+                && opened.id() >= link.id()
+                && ProcessId.of(opened).equals(ProcessId.of(link));
     }
 
     /** Returns them newest first. */

@@ -1,10 +1,9 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import io.edgetopk.protocol.coordinator.log.Command.Certify;
-import org.jspecify.annotations.Nullable;
 import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.LateSite.Cause;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the sites whose events a ranking has published late, and the cause. The event that waits longest is the first after a
@@ -88,7 +88,8 @@ final class DelayMonitor {
             cuts.awaitsProof = true;
             cuts.firstCommitMs = Math.max(nowMs, cuts.proposalDueMs);
             cuts.recordExcess(Cause.COMMIT, nowMs - cuts.proposalDueMs);
-            unproved.computeIfAbsent(next.rankingId(), id -> new LinkedHashMap<>()).put(session.getSiteId(), cuts);
+            unproved.computeIfAbsent(next.rankingId(), id -> new LinkedHashMap<>())
+                    .put(session.getSiteId(), cuts);
         }
         cuts.committedMs = next.sealedAtMs();
     }

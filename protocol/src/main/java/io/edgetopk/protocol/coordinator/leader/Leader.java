@@ -197,7 +197,9 @@ public final class Leader {
     /** Call after every frame. The link takes any frame for the expected report, and would not request a lost one. */
     public void expectNextTick(SiteLink link, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
-        if (session != null && session.getLink().id() == link.id() && session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
+        if (session != null
+                && session.getLink().id() == link.id()
+                && session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
             output.expectations().add(new Output.Expectation(link.id(), getNextTickMs(session) - nowMs));
         }
     }

@@ -13,11 +13,11 @@ import io.edgetopk.protocol.message.Message.ReportCopy;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -83,7 +83,8 @@ final class ReportRecovery {
     /** Proposes the copies that have arrived, and returns the links that need a session now. The state must be current. */
     List<SiteLink> releaseLinks(long nowMs) {
         List<SiteLink> released = new ArrayList<>();
-        // The state decodes consecutive reports in parallel until one extends another, so each stream's first copy comes first.
+        // The state decodes consecutive reports in parallel until one extends another, so each stream's first copy
+        // comes first.
         SortedMap<Long, List<Certify>> updatesByDepth = new TreeMap<>();
         for (SiteLink link : List.copyOf(heldLinks.values())) {
             ReportCopies copies = collector.takeCopies(link.id());

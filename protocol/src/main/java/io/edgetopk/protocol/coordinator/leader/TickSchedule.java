@@ -104,7 +104,11 @@ final class TickSchedule {
     void adaptTo(long longestRoundTripMs) {
         roundTripMs = longestRoundTripMs;
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
-        double availableMs = Publication.MAX_FRESH_AGE_MS - marginMs - electionTimeoutMs - VOTING_MS - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
+        double availableMs = Publication.MAX_FRESH_AGE_MS
+                - marginMs
+                - electionTimeoutMs
+                - VOTING_MS
+                - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
         int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {

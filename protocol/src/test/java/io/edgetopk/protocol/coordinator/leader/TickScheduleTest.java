@@ -1,10 +1,10 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TickScheduleTest {
     private final TickSchedule schedule = new TickSchedule(300, 0);
