@@ -159,9 +159,11 @@ public final class CoordinatorServer implements Closeable {
 
     private void startListening() throws IOException {
         replica.setRemovalCheck(ReplicaDetails::findMissingHistory);
-        replica.start();
+        // The replica's first barrier makes the sites reconnect, so nothing slow may come between its start and their
+        // port.
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
+        replica.start();
         Listener links = linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
         periodDriver.start();

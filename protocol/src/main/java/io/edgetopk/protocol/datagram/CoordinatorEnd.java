@@ -55,6 +55,11 @@ public final class CoordinatorEnd extends LinkEnd {
 
     /** States that the site's next tick is in {@code delayMs}. Any frame that is delivered meets the expectation. */
     public void expectFrame(long delayMs, long nowMs) {
+        if (nowMs - MAX_OVERDUE_MS > expectedAtMs) {
+            // Datagrams have ended with an earlier session, and have not failed.
+            offerIntervalMs = MIN_OFFER_INTERVAL_MS;
+            nextOfferMs = nowMs;
+        }
         expectedAtMs = nowMs;
         nextTickMs = nowMs + delayMs;
         if (!usesDatagrams() && nowMs >= nextOfferMs) {

@@ -239,6 +239,16 @@ final class LinkEndTest {
     }
 
     @Test
+    void everyNewSessionUsesDatagramsAtOnce() {
+        for (int session = 0; session < 4; session++) {
+            link.runFor(9000);
+            assertThat(link.siteEnd.usesDatagrams()).isFalse();
+            link.runTicks(2);
+            assertThat(link.siteEnd.usesDatagrams()).isTrue();
+        }
+    }
+
+    @Test
     void datagramsStayWithinTheMtuAndTheLinkRate() {
         link.linkBytesPerSecond = 4000;
         link.site.send(new byte[DatagramCodec.MAX_FRAME_BYTES + 1], Delivery.URGENT);

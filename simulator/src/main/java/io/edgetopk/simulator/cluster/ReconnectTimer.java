@@ -33,6 +33,7 @@ final class ReconnectTimer {
     private long attemptCount;
     private int failureCount;
     private int rejectionCount;
+    private boolean isRetryRequested;
     private boolean isStandby;
 
     /** Schedules the first attempt. {@code connector} makes one, and reports its outcome to the timer. */
@@ -52,6 +53,7 @@ final class ReconnectTimer {
     void handleEnd() {
         long elapsedUs = process.getScheduler().getNowUs() - stateSinceUs;
         boolean wasRejected = state == State.CONNECTED && elapsedUs < STABLE_LINK_US;
+        boolean repeatsAttempt = state == State.CONNECTING && isRetryRequested && isStandby;
         if (state == State.CONNECTING) {
             failureCount = Math.min(failureCount + 1, FAILURES_BEFORE_SLOW_RETRIES);
         }
@@ -63,6 +65,9 @@ final class ReconnectTimer {
                 isStandby && !wasRejected
                         ? Math.min(BASE_DELAY_US << failureCount, MAX_STANDBY_DELAY_US)
                         : Math.max(BASE_DELAY_US << exponent, slowDelayUs));
+        if (repeatsAttempt) {
+            retryNow();
+        }
     }
 
     /** Starts an attempt while the link is still open. Its end must not be reported. */
@@ -80,6 +85,7 @@ final class ReconnectTimer {
     }
 
     void retryNow() {
+        isRetryRequested = true;
         if (state == State.WAITING && rejectionCount <= REJECTIONS_BEFORE_BACKOFF) {
             startAttempt();
         }
@@ -96,6 +102,7 @@ final class ReconnectTimer {
 
     private void startAttempt() {
         attemptCount++;
+        isRetryRequested = false;
         setState(State.CONNECTING);
         connector.accept(this);
     }

@@ -50,6 +50,10 @@ public final class PersistentLink implements AutoCloseable {
     private int failureCount;
     private int rejectionCount;
     private @Nullable Future<?> retry;
+
+    /** An attempt that began before the request may have preceded the peer's start. */
+    private boolean isRetryRequested;
+
     private boolean isStandby;
     private boolean isClosed;
 
@@ -79,9 +83,12 @@ public final class PersistentLink implements AutoCloseable {
         });
     }
 
-    /** Starts an attempt now, unless the link is open, is being opened or keeps being rejected. */
+    /** Starts an attempt now, or when the one in progress fails, unless the link is open or keeps being rejected. */
     public void retryNow() {
-        loop.execute(this::advanceRetry);
+        loop.execute(() -> {
+            isRetryRequested = true;
+            advanceRetry();
+        });
     }
 
     @Override
@@ -119,6 +126,7 @@ public final class PersistentLink implements AutoCloseable {
 
     private void attemptConnection() {
         retry = null;
+        isRetryRequested = false;
         if (isClosed) {
             return;
         }
@@ -138,6 +146,9 @@ public final class PersistentLink implements AutoCloseable {
                 scheduleRetry(
                         failure.getCause() instanceof SSLException,
                         failureCount == FAILURES_BEFORE_SLOW_RETRIES ? SLOW_RETRY_INTERVAL_MS - elapsedMs : 0);
+                if (isRetryRequested && isStandby) {
+                    advanceRetry();
+                }
             }
         });
     }

@@ -33,6 +33,7 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -519,6 +520,28 @@ class LinkTest {
 
             link.setStandby(false);
             await().until(() -> attemptCount.get() >= 24);
+        }
+    }
+
+    @Test
+    void retryThatIsRequestedDuringAnAttemptFollowsItsFailure() throws Exception {
+        EventLoop loop = loops.getNextLoop();
+        List<CompletableFuture<Link>> attempts = new ArrayList<>();
+        try (var link = new PersistentLink(loop, ANY_PORT, clientEvents, listener -> {
+            attempts.add(new CompletableFuture<>());
+            return attempts.get(attempts.size() - 1);
+        })) {
+            link.setStandby(true);
+            link.start();
+            link.retryNow();
+
+            int attemptCount = loop.submit(() -> {
+                        attempts.get(0).completeExceptionally(new ConnectException("refused"));
+                        return attempts.size();
+                    })
+                    .get();
+
+            assertThat(attemptCount).isEqualTo(2);
         }
     }
 

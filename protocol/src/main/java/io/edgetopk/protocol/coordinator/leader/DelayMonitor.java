@@ -9,11 +9,7 @@ import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
 import io.edgetopk.protocol.coordinator.state.RankingState;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +24,10 @@ final class DelayMonitor {
     static final class Cuts {
         private final Session session;
 
-        /** By {@link Cause}: how much each stage has delayed the unpublished cuts. */
-        private final long[] excessMs = new long[CAUSES.size()];
+        /** The stage that has delayed the unpublished cuts most, and by how much. */
+        private Cause cause = Cause.COMMIT;
+
+        private long excessMs;
 
         private long publishedMs = RankedSite.UNKNOWN_TIME;
         private long receivedMs = RankedSite.UNKNOWN_TIME;
@@ -42,12 +40,13 @@ final class DelayMonitor {
             this.session = session;
         }
 
-        private void recordExcess(Cause cause, long durationMs) {
-            excessMs[cause.ordinal()] = Math.max(excessMs[cause.ordinal()], durationMs);
+        private void recordExcess(Cause stage, long durationMs) {
+            if (durationMs > excessMs) {
+                cause = stage;
+                excessMs = durationMs;
+            }
         }
     }
-
-    private static final List<Cause> CAUSES = List.of(Cause.values());
 
     private final RankingRegistry rankings;
     private final TickSchedule schedule;
@@ -115,12 +114,11 @@ final class DelayMonitor {
                 && cuts.committedMs != RankedSite.UNKNOWN_TIME
                 && delayMs > Publication.MAX_FRESH_AGE_MS) {
             cuts.recordExcess(Cause.ROUND, nowMs - cuts.firstCommitMs);
-            Cause cause = Collections.max(CAUSES, Comparator.comparingLong(each -> cuts.excessMs[each.ordinal()]));
-            output.lateSites().add(new LateSite(cuts.session.getSiteId(), cause, delayMs));
+            output.lateSites().add(new LateSite(cuts.session.getSiteId(), cuts.cause, delayMs));
         }
         cuts.publishedMs = cuts.committedMs;
         cuts.awaitsProof = false;
-        Arrays.fill(cuts.excessMs, 0);
+        cuts.excessMs = 0;
     }
 
     private static long getRoundTripMs(Session session) {
