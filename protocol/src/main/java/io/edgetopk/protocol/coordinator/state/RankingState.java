@@ -5,12 +5,14 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.CertificateUpdate;
 import io.edgetopk.protocol.certificate.Coverage;
-import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.certificate.DormantKeys;
-import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -29,6 +31,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,7 +81,7 @@ public final class RankingState {
     /** Kept only to save work. It is created after a snapshot has replaced {@link #dormantKeys}. */
     private @Nullable Verifier cachedVerifier;
 
-    private final SiteTable table = new SiteTable(this);
+    private final SiteTable table;
 
     /** The sums over the sites' certificates. */
     private long entryCount;
@@ -86,8 +89,8 @@ public final class RankingState {
     private long capacityUnits;
 
     private int watchedKeyCount;
-    private RankingScope allScope = RankingScope.EMPTY;
-    private RankingScope reachableScope = allScope;
+    private RankingScope allScope;
+    private RankingScope reachableScope;
 
     public Locators getLocators() {
         return locators;
@@ -107,6 +110,9 @@ public final class RankingState {
         id = entry.id();
         this.entry = entry;
         lateAdoptions = new LateAdoptions(entry.absentWatermarks());
+        table = new SiteTable(this);
+        allScope = RankingScope.createEmpty(table);
+        reachableScope = allScope;
     }
 
     public DormantKeys getDormantKeys() {
@@ -130,10 +136,12 @@ public final class RankingState {
         return isGlobal() || entry.includesSite(site.getLabels(), site.retainedCountsIds) || site.hasUnknownLabels();
     }
 
-    /** Returns the verifier, which has the certificates of {@link #getAllScope()}. */
+    /** Returns the verifier, which has every site's current certificate, and has selected those of {@link #getAllScope()}. */
     public Verifier getVerifier() {
         if (cachedVerifier == null) {
-            cachedVerifier = new Verifier(dormantKeys, locators);
+            Verifier verifier = new Verifier(dormantKeys, locators);
+            sites.forEach((siteId, site) -> verifier.putCertificate(siteId, site.certificate));
+            cachedVerifier = verifier;
         }
         return cachedVerifier;
     }
@@ -200,11 +208,15 @@ public final class RankingState {
                 .sum();
     }
 
+    /** The site holds one reference to the entries of its certificate. */
     private void setCertificate(RankedSite site, Certificate next) {
         entryCount += next.entries().size() - site.certificate.entries().size();
         capacityUnits += next.getCapacityUnits() - site.certificate.getCapacityUnits();
+        next.retainEntries();
+        getVerifier().putCertificate(site.getId(), next);
+        site.certificate.releaseEntries();
         site.certificate = next;
-        markChanged(site);
+        table.markReported(site);
     }
 
     private RankedSite addSite(SiteRecord site) {
@@ -319,13 +331,13 @@ public final class RankingState {
     }
 
     /**
-     * Stores a site's next certificate, which {@code step} has derived from {@link StreamEnd#getBase}.
+     * Stores a site's next certificate, which {@code update} has derived from {@link StreamEnd#getBase}.
      *
      * @throws MalformedDataException if it contradicts the stored certificate, which then stays
      */
-    void applyReport(String siteId, NextCertificate report, DiffCodec.Step step, long monotonicMs) {
+    void applyReport(String siteId, NextCertificate report, CertificateUpdate update, long monotonicMs) {
         RankedSite site = getSite(siteId);
-        Certificate next = step.certificate();
+        Certificate next = update.certificate();
         checkRange("watermark", next.watermark(), site.certificate.watermark(), Certificate.MAX_WATERMARK);
         checkRange(
                 "windowStartMs",
@@ -333,10 +345,7 @@ public final class RankingState {
                 site.certificate.coverage().windowStartMs(),
                 Long.MAX_VALUE);
         dormantKeys.applyReport(
-                site.getId(),
-                report.sequence() == 1,
-                step.diff().getReactivatedKeys(step.draft()),
-                step.diff().getDeactivatedKeys(step.draft()));
+                site.getId(), report.sequence() == 1, update.reactivatedKeys(), update.deactivatedKeys());
         setCertificate(site, next);
         site.streamId = report.streamId();
         site.sequence = report.sequence();
@@ -439,6 +448,21 @@ public final class RankingState {
         needsVerification = true;
     }
 
+    /** Returns what writes the present answers to a snapshot, later and on any thread. */
+    Consumer<BitWriter> captureAnswers() {
+        return PublicationCodec.captureSnapshot(publication)
+                .andThen(PublicationCodec.captureSnapshot(reachablePublication))
+                .andThen(PublicationCodec.captureSnapshot(prefixPublication))
+                .andThen(currentView.captureSnapshot());
+    }
+
+    void readAnswers(BitReader reader) {
+        PublicationCodec.readSnapshot(reader, publication);
+        PublicationCodec.readSnapshot(reader, reachablePublication);
+        PublicationCodec.readSnapshot(reader, prefixPublication);
+        currentView.readSnapshot(reader);
+    }
+
     /** Seal times are on one leader's monotonic clock, so a new term makes every site stale. */
     void forgetSealTimes() {
         sites.values().forEach(site -> site.sealedAtMs = RankedSite.UNKNOWN_TIME);
@@ -455,24 +479,19 @@ public final class RankingState {
         if (changed) {
             removeOffsetsOfMergedSites();
             verifyScopes(context.settings());
-            Map<String, Publication.Position> positions = Publication.capturePositions(allScope);
+
             if (context.mayPublish() && context.isRosterComplete()) {
-                publication.acceptIfProved(allScope, positions, context);
-                prefixPublication.acceptIfProved(allScope, positions, context);
+                publication.acceptIfProved(allScope, context);
+                prefixPublication.acceptIfProved(allScope, context);
             }
             if (context.mayPublish()) {
-                boolean areAllReachable =
-                        reachableScope.sites().size() == allScope.sites().size();
-                reachablePublication.acceptIfProved(
-                        reachableScope,
-                        areAllReachable ? positions : Publication.capturePositions(reachableScope),
-                        context);
+                reachablePublication.acceptIfProved(reachableScope, context);
             }
         }
         if (changed || context.monotonicMs() >= getNextExpiryMs()) {
-            publication.refresh(sites.values(), allScope, context);
-            prefixPublication.refresh(sites.values(), allScope, context);
-            reachablePublication.refresh(sites.values(), reachableScope, context);
+            publication.refresh(getTable(), allScope, context);
+            prefixPublication.refresh(getTable(), allScope, context);
+            reachablePublication.refresh(getTable(), reachableScope, context);
         }
         currentView.update(context.minVersion());
     }
@@ -482,20 +501,21 @@ public final class RankingState {
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
         MergedSites merged = findMergedSites();
         BitSet countedRows = table.selectCountedRows(merged);
-        List<RankedSite> counted = table.listSites(countedRows);
-        List<RankedSite> reachable = table.listSites(table.selectReachableRows(countedRows));
-        watchedKeyCount = reachable.isEmpty()
-                ? 0
-                : (int) reachable.get(0).certificate.entries().stream()
-                        .filter(Entry::isWatched)
-                        .count();
+        BitSet reachableRows = table.selectReachableRows(countedRows);
         Verifier verifier = getVerifier();
-        verifier.replaceAll(getCertificates(reachable));
-        reachableScope = RankingScope.verify(reachable, merged, verifier, settings, siteCapacity);
+        if (!reachableScope.hasSites(verifier, table, reachableRows)
+                || !allScope.hasSites(verifier, table, countedRows)) {
+            BitSet unreachableRows = (BitSet) countedRows.clone();
+            unreachableRows.andNot(reachableRows);
+            verifier.selectSites(table.listIds(reachableRows), table.listIds(unreachableRows));
+        }
+        VerificationResult result = verifier.verifyReachable(settings.k(), settings.exactCounts());
+        reachableScope = new RankingScope(table, reachableRows, merged, verifier, result, siteCapacity);
+        watchedKeyCount = reachableScope.countWatchedKeys();
         allScope = reachableScope;
-        if (reachable.size() < counted.size()) {
-            verifier.replaceAll(getCertificates(counted));
-            allScope = RankingScope.verify(counted, merged, verifier, settings, siteCapacity);
+        if (!reachableRows.equals(countedRows)) {
+            result = verifier.verify(settings.k(), settings.exactCounts());
+            allScope = new RankingScope(table, countedRows, merged, verifier, result, siteCapacity);
         }
     }
 
