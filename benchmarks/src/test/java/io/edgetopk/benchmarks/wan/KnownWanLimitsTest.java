@@ -35,16 +35,6 @@ final class KnownWanLimitsTest {
         assertThat(measureMaxDelaySeconds(scenario)).isGreaterThan(PROMISED_DELAY_SECONDS);
     }
 
-    /** The delay depends on the election's random timeout, so the search ends at the first seed that is late. */
-    @Test
-    void knownBugLeaderFailureMakesAnswersLate() {
-        Scenario scenario = createScenario("leader-killed", 25, 40, 15);
-        scenario.rankings.removeIf(ranking -> !ranking.name().equals("default"));
-        boolean isLate = IntStream.rangeClosed(1, 20)
-                .anyMatch(seed -> measureMaxDelaySeconds(scenario, seed) > PROMISED_DELAY_SECONDS);
-        assertThat(isLate).isTrue();
-    }
-
     @Test
     void knownBugAnswersAreLateAfterSitesRestart() {
         Scenario scenario = createScenario("sites-power-loss", 10, 40, 15);

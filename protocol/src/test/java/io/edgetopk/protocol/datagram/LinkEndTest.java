@@ -241,7 +241,7 @@ final class LinkEndTest {
     @Test
     void everyNewSessionUsesDatagramsAtOnce() {
         for (int session = 0; session < 4; session++) {
-            link.runFor(9000);
+            link.runFor(15_000);
             assertThat(link.siteEnd.usesDatagrams()).isFalse();
             link.runTicks(2);
             assertThat(link.siteEnd.usesDatagrams()).isTrue();
