@@ -82,6 +82,7 @@ public final class Leader {
     private final DelayMonitor delays;
 
     private final VersionNotifier versionNotifier = new VersionNotifier();
+    private final FlowController flow = new FlowController();
     private final CountCollector counts = new CountCollector();
     private final Map<String, Session> sessions = new LinkedHashMap<>();
 
@@ -266,6 +267,7 @@ public final class Leader {
     public void runDueWork(long nowMs, Output output) {
         if (publishingSinceMs.isPresent()) {
             schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
+            flow.handlePublished(nowMs);
             delays.recordProofs(nowMs, output);
             publishingSinceMs = OptionalLong.empty();
         }
@@ -307,13 +309,13 @@ public final class Leader {
             session.createUpdates(report, certificates, session.getNames().decodeKeys(report.keyNames(), Lane.ROUTINE))
                     .forEach(batcher::add);
         }
-        for (NextCertificate next : certificates) {
-            if (session.hasRanking(next.rankingId())) {
-                boolean isReply = !session.getPlanStream(next.rankingId()).hasUnansweredUrgentPlan();
-                proposeByMs = plans.getRanking(next.rankingId())
-                        .handleReport(siteId, isReply, isCurrentTick, schedule, nowMs);
-                batcher.verifyBy(next.rankingId(), proposeByMs);
-                delays.handleReport(session, next, bulkTickTimeMs.isPresent(), nowMs);
+        for (int index = 0; index < certificates.size(); index++) {
+            int rankingId = certificates.get(index).rankingId();
+            if (session.hasRanking(rankingId)) {
+                boolean isExtraCut = report.rankings().get(index).isExtraCut();
+                proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, nowMs);
+                batcher.verifyBy(rankingId, proposeByMs);
+                delays.handleReport(session, certificates.get(index), bulkTickTimeMs.isPresent(), nowMs);
             }
         }
         if (report.status() != null) {
@@ -355,6 +357,7 @@ public final class Leader {
 
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
         publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
+        flow.handleCommitted(batch.updates(), batch.proposedAtMs());
         if (!hasCommittedBatch) {
             hasCommittedBatch = true;
             reachability.inherit(state.sites.getAll(), nowMs);
@@ -398,7 +401,7 @@ public final class Leader {
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
         sessions.put(link.siteId(), session);
         renewHolder(session, nowMs);
-        session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+        session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
         plans.startSession(session, nowMs, output);
     }
 
@@ -427,7 +430,7 @@ public final class Leader {
 
         for (Session session : sessions.values()) {
             session.sendScheduleIfNeeded(schedule, nowMs, output);
-            session.sendRateLimitIfNeeded(FlowController.getSiteBytesPerSecond(state.sites.size()), output);
+            session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 plans.awaitReports(session, schedule.getCurrentTickMs());
             }
