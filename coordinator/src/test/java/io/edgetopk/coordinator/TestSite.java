@@ -63,7 +63,8 @@ public final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        performOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
+        performOutput(protocol.handleConnected(
+                link.getId(), link.getPeer().id(), link.isRelayed(), MonotonicClock.getNowMs()));
     }
 
     @Override

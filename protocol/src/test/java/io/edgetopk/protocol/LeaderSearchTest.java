@@ -28,8 +28,8 @@ final class LeaderSearchTest {
 
     @BeforeEach
     void connectToFollowers() {
-        site.handleConnected(FIRST_FOLLOWER, "c2", false);
-        site.handleConnected(SECOND_FOLLOWER, "c3", false);
+        site.handleConnected(FIRST_FOLLOWER, "c2", false, 0);
+        site.handleConnected(SECOND_FOLLOWER, "c3", false, 0);
     }
 
     @Test
@@ -64,6 +64,16 @@ final class LeaderSearchTest {
     void timeoutOfTheLeaderRelaysAtOnce() {
         site.handleTimedOut(leaderLinkId, START_MS);
         assertThat(site.needsRelay(REPLICA_COUNT, START_MS)).isTrue();
+    }
+
+    @Test
+    void siteThatLostAllLinksRelaysOnlyIfTheLeaderDoesNotReturnWithTheOthers() {
+        List.of(leaderLinkId, FIRST_FOLLOWER, SECOND_FOLLOWER).forEach(id -> site.handleTimedOut(id, 0));
+        assertThat(site.needsRelay(REPLICA_COUNT, START_MS)).isFalse();
+
+        site.handleConnected(FIRST_FOLLOWER, "c2", false, START_MS);
+
+        assertRelayDelay(1500);
     }
 
     @Test
@@ -158,7 +168,7 @@ final class LeaderSearchTest {
     }
 
     private void markLeaderLinkAsRelayed() {
-        site.handleConnected(leaderLinkId, "c1", true);
+        site.handleConnected(leaderLinkId, "c1", true, START_MS);
     }
 
     private void sendProbe(long linkId) {

@@ -188,7 +188,8 @@ final class TestCluster {
         long linkId = nextId++;
         links.put(linkId, site);
         handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
-        handleSiteOutput(site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false));
+        handleSiteOutput(
+                site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false, site.readClockMs(nowMs)));
     }
 
     void disconnect(TestSite site) {

@@ -142,7 +142,8 @@ final class SiteProtocolDriver implements LinkListener {
         }
         oldReplicaIds.remove(link.getPeer().id());
         links.put(link.getId(), link);
-        handleOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
+        handleOutput(
+                protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed(), SiteWriter.getNowMs()));
     }
 
     @Override

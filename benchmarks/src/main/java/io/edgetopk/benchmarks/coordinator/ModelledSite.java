@@ -42,7 +42,7 @@ final class ModelledSite implements LinkListener {
     @Override
     public void handleConnected(Link link) {
         links.put(link.getId(), link);
-        performOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed()));
+        performOutput(protocol.handleConnected(link.getId(), link.getPeer().id(), link.isRelayed(), getNowMs()));
     }
 
     @Override

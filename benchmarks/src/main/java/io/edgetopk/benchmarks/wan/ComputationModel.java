@@ -39,7 +39,7 @@ final class ComputationModel {
     private final Map<Host, Double> workNanos = new HashMap<>();
 
     private long collectionNanos;
-    private long unchargedFrameCount;
+    private double unchargedFrameCount;
     private long unchargedByteCount;
     private long busyNanos;
 
@@ -54,9 +54,21 @@ final class ComputationModel {
                 : (long) (1000 * scenario.maxReadMs * (isCold ? scenario.coldFactor : 1));
     }
 
-    void countSiteFrame(int byteCount) {
-        unchargedFrameCount++;
-        unchargedByteCount += byteCount;
+    /** Probes and set-up messages have no entries. Copies of reports go to two followers, of which one becomes the leader. */
+    void countSiteFrame(byte[] frame) {
+        Message message = MessageCodec.decode(frame);
+        if (message instanceof Message.ReportCopies copies) {
+            long rankingCount = copies.copies().stream()
+                    .map(Message.ReportCopy::rankingId)
+                    .distinct()
+                    .count();
+            unchargedFrameCount += 0.5 * copies.copies().size() / (double) Math.max(1, rankingCount);
+        } else if (message instanceof Message.Report
+                || message instanceof Message.Bulk
+                || message instanceof Message.Fragment) {
+            unchargedFrameCount++;
+        }
+        unchargedByteCount += frame.length;
     }
 
     /** Returns the duration of one call of {@code leader}. The sites' frames are charged to the call that proposes them to the log. */
@@ -71,7 +83,7 @@ final class ComputationModel {
         long byteCount =
                 output.sends().stream().mapToLong(send -> send.frame().length).sum();
         if (!output.proposals().isEmpty()) {
-            frameCount += (double) unchargedFrameCount;
+            frameCount += unchargedFrameCount;
             byteCount += unchargedByteCount;
             unchargedFrameCount = 0;
             unchargedByteCount = 0;

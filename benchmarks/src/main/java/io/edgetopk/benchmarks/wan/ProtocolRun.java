@@ -405,7 +405,7 @@ final class ProtocolRun implements ClusterObserver {
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
         totals.add(Totals.PACKET_HEADER_BYTES, (double) (WireCost.getDatagramLinkBytes(frame.length) - frame.length));
         if (!coordinatorHosts.contains(sender)) {
-            computation.countSiteFrame(frame.length);
+            computation.countSiteFrame(frame);
         }
     }
 

@@ -88,7 +88,9 @@ final class LeaderLocator {
         nextIdleProbeMs = nowMs + IDLE_PROBE_INTERVAL_MS / 2;
     }
 
-    void addLink(long linkId, String replicaId, boolean isRelayed) {
+    /** After an outage of all links, the leader's own is about to open too, and a relay would only replace its session. */
+    void addLink(long linkId, String replicaId, boolean isRelayed, long nowMs) {
+        searchStartMs = !isRelayed && getDirectLinkIds().isEmpty() ? nowMs : searchStartMs;
         links.put(linkId, new Peer(replicaId, isRelayed));
     }
 
@@ -253,6 +255,7 @@ final class LeaderLocator {
      */
     boolean needsRelay(int replicaCount, long nowMs) {
         return isSearching()
+                && !getDirectLinkIds().isEmpty()
                 && nowMs - searchStartMs
                         >= (isProbablyLinkedToLeader(replicaCount) ? LINKED_LEADER_RELAY_DELAY_MS : RELAY_DELAY_MS);
     }

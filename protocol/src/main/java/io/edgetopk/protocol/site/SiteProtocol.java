@@ -126,9 +126,9 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
-    public Output handleConnected(long linkId, String replicaId, boolean relayed) {
+    public Output handleConnected(long linkId, String replicaId, boolean relayed, long nowMs) {
         Output output = Output.create();
-        locator.addLink(linkId, replicaId, relayed);
+        locator.addLink(linkId, replicaId, relayed, nowMs);
         sendHellos(List.of(linkId), output);
         return output;
     }

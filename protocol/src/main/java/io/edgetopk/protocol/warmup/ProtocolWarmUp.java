@@ -128,7 +128,7 @@ public final class ProtocolWarmUp {
             site.coordinatorEnd = new CoordinatorEnd(0, random);
             site.coordinatorEnd.prepareKeys(nowMs);
             handleOutput(coordinator.handleConnected(linkId, site.id, nowMs));
-            site.handleOutput(site.protocol.handleConnected(linkId, "c", /* relayed= */ false));
+            site.handleOutput(site.protocol.handleConnected(linkId, "c", /* relayed= */ false, nowMs));
         }
     }
 

@@ -123,7 +123,7 @@ final class SiteDriver extends NodeDriver<SiteProtocol> {
             long linkId = allocateLinkId();
             var listener = attachSocket(linkId, socket, endHandler);
             callProtocol(
-                    nowMs -> protocol.handleConnected(linkId, replica.getHost().getName(), relay != null));
+                    nowMs -> protocol.handleConnected(linkId, replica.getHost().getName(), relay != null, nowMs));
             linkHandler.accept(linkId);
             return listener;
         });
