@@ -31,6 +31,18 @@ class LostReportTest {
     }
 
     @Test
+    void reportThatIsRepairedAfterTheNextTickHasBegunIsPublishedAtOnce() {
+        cluster.runFor(100);
+        cluster.sites.get(0).add("a", 1);
+        cluster.uplinkDelayMs = frame -> 930;
+
+        cluster.runFor(900 + 930 + 60);
+
+        assertThat(cluster.coordinator.getAnswer().orElseThrow().sites().get(0).watermark())
+                .isEqualTo(1);
+    }
+
+    @Test
     void reportInFlightIsExpectedAfterABackupFrame() {
         long tickMs = cluster.getNowMs() - 1 + cluster.expectations.get(0).delayMs();
 

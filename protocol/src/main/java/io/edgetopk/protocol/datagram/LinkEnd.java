@@ -193,9 +193,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
-        // The peer responds to each copy. A second failure would make the report late, and is rare enough to cost
-        // nothing.
-        int copyCount = unansweredRequestCount > 0 ? 2 : loss.hasRecentLoss() && usesStream ? 1 : 0;
+        // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
+        int copyCount = unansweredRequestCount > 0 ? 2 : usesStream ? 1 : 0;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);

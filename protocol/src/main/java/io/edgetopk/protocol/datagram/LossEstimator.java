@@ -33,10 +33,6 @@ final class LossEstimator {
         return isLossy;
     }
 
-    boolean hasRecentLoss() {
-        return score > 0;
-    }
-
     private void addScore(int change) {
         score = Math.max(0, Math.min(MAX_SCORE, score + change));
         isLossy = score >= LOSSY_SCORE || (isLossy && score > 0);

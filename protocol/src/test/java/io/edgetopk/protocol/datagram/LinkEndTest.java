@@ -80,7 +80,7 @@ final class LinkEndTest {
     @Test
     void secondRequestSurvivesTheLossOfTwoResponses() {
         link.site.streamDelayMs = () -> 5000;
-        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() <= 4 ? List.of() : List.of(ONE_WAY_MS);
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() <= 5 ? List.of() : List.of(ONE_WAY_MS);
         assertThat(link.runTicks(1)).isEqualTo(2 * REPAIR_MS - ONE_WAY_MS);
     }
 

@@ -314,6 +314,10 @@ public final class Leader {
             if (session.hasRanking(rankingId)) {
                 boolean isExtraCut = report.rankings().get(index).isExtraCut();
                 proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, nowMs);
+                if (report.isTick() && !isCurrentTick) {
+                    // It is late already, and must not wait for the next tick's reports.
+                    proposeByMs = Math.min(proposeByMs, getLateTimeMs(nowMs));
+                }
                 batcher.verifyBy(rankingId, proposeByMs);
                 delays.handleReport(session, certificates.get(index), bulkTickTimeMs.isPresent(), nowMs);
             }
