@@ -5,12 +5,14 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.CertifyCodec;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
+import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,6 +50,10 @@ public final class Batcher {
     private final long term;
     private final CoordinatorSettings settings;
     private final Deque<Update> updates = new ArrayDeque<>();
+
+    /** By ranking id, the number of certificates in {@link #updates}. None is 0. */
+    private final Map<Integer, Integer> queuedCounts = new HashMap<>();
+
     private final BulkQueue bulkReports = new BulkQueue();
 
     /** When each ranking with unverified reports is due, by id. */
@@ -58,6 +64,9 @@ public final class Batcher {
     private long proposeAtMs;
 
     private long nextVerificationMs = Long.MAX_VALUE;
+
+    /** When a stale flag is due to change. */
+    private long expiryMs = Long.MAX_VALUE;
 
     private @Nullable Batch inFlight;
     private long proposedAtMs;
@@ -81,7 +90,7 @@ public final class Batcher {
     }
 
     void add(Update update, long dueMs) {
-        updates.add(update);
+        add(update);
         proposeBy(dueMs);
     }
 
@@ -93,6 +102,7 @@ public final class Batcher {
     /** Adds an update that waits for the next batch. */
     void add(Update update) {
         updates.add(update);
+        countCertificates(update, 1);
     }
 
     /** Adds a report that later updates may overtake. */
@@ -112,10 +122,12 @@ public final class Batcher {
     }
 
     boolean hasQueuedReports(int rankingId) {
-        return bulkReports.hasReports(rankingId)
-                || updates.stream()
-                        .anyMatch(update -> update instanceof Certify certify
-                                && certify.certificates().stream().anyMatch(next -> next.rankingId() == rankingId));
+        return bulkReports.hasReports(rankingId) || queuedCounts.containsKey(rankingId);
+    }
+
+    /** Call after each entry is applied. */
+    void handleApplied() {
+        expiryMs = state.getTerm() == term ? state.rankings.getNextExpiryMs() : Long.MAX_VALUE;
     }
 
     boolean isStalled() {
@@ -129,7 +141,7 @@ public final class Batcher {
         }
         // A bulk report is due as soon as the log is idle, which it has been at most since the last proposal.
         long dueMs = bulkReports.isEmpty() ? Math.min(proposeAtMs, nextVerificationMs) : proposedAtMs;
-        return state.getTerm() == term ? Math.min(dueMs, state.rankings.getNextExpiryMs()) : dueMs;
+        return Math.min(dueMs, expiryMs);
     }
 
     void runDueWork(long nowMs, Output output) {
@@ -166,6 +178,7 @@ public final class Batcher {
         CertifyCodec certifyCodec = new CertifyCodec();
         for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
             byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
+            countCertificates(updates.getFirst(), -1);
             taken.add(updates.removeFirst());
         }
         if (updates.isEmpty()) {
@@ -176,6 +189,15 @@ public final class Batcher {
             proposeBy(nowMs);
         }
         return new Batch(term, ++batchNumber, settings, rankingIds, taken);
+    }
+
+    private void countCertificates(Update update, int change) {
+        if (update instanceof Certify certify) {
+            for (NextCertificate next : certify.certificates()) {
+                queuedCounts.merge(
+                        next.rankingId(), change, (count, added) -> count + added == 0 ? null : count + added);
+            }
+        }
     }
 
     private List<Integer> takeDueRankings(long nowMs) {

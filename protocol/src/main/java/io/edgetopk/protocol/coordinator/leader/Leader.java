@@ -92,6 +92,9 @@ public final class Leader {
     private boolean hasCommittedBatch;
     private long nextScanMs;
 
+    /** A lower bound on when each session was last heard. */
+    private long minHeardAtMs = Long.MIN_VALUE;
+
     /** When the last committed batch was proposed, until the next step shows how long it took to publish. */
     private OptionalLong publishingSinceMs = OptionalLong.empty();
 
@@ -223,6 +226,7 @@ public final class Leader {
     /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
     public void handleCommitted(
             Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        batcher.handleApplied();
         if (stamp.term() == batcher.getTerm()) {
             schedule.handleStamp(stamp);
         }
@@ -442,12 +446,11 @@ public final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        reachability.expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs);
-        plans.retainAwaited(reachability::isReachable);
-        for (Session session : List.copyOf(sessions.values())) {
-            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
-                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
-            }
+        reachability
+                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs)
+                .forEach(plans::stopAwaiting);
+        if (nowMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
+            closeSilentSessions(nowMs, output);
         }
         for (SiteLink link : admission.getWaitingLinks()) {
             // A waiting link can be dead, so its old hello must not displace another link of its process.
@@ -456,6 +459,17 @@ public final class Leader {
                     && session.getLink().hello().incarnationId() == link.hello().incarnationId();
             if (!hasSession && !admission.isOpening(link)) {
                 handleHello(link, nowMs, output);
+            }
+        }
+    }
+
+    private void closeSilentSessions(long nowMs, Output output) {
+        minHeardAtMs = nowMs;
+        for (Session session : List.copyOf(sessions.values())) {
+            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
+                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
+            } else {
+                minHeardAtMs = Math.min(minHeardAtMs, session.getHeardAtMs());
             }
         }
     }

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
@@ -148,7 +147,7 @@ final class PlanDispatcher {
 
     void endSession(Session session) {
         sendingSessions.remove(session);
-        rankings.values().forEach(ranking -> ranking.stopAwaiting(session.getSiteId()));
+        stopAwaiting(session.getSiteId());
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
@@ -203,8 +202,8 @@ final class PlanDispatcher {
         rankings.values().forEach(ranking -> awaitReport(ranking, session, startMs));
     }
 
-    void retainAwaited(Predicate<String> isAwaited) {
-        rankings.values().forEach(ranking -> ranking.retainAwaited(isAwaited));
+    void stopAwaiting(String siteId) {
+        rankings.values().forEach(ranking -> ranking.stopAwaiting(siteId));
     }
 
     void runDueWork(Collection<Session> sessions, long nowMs, Output output) {

@@ -6,7 +6,6 @@ import io.edgetopk.protocol.coordinator.state.RankingState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * The leader's timing of one ranking: which sites' reports it waits for, and when its planner runs. Reports are proposed
@@ -63,11 +62,6 @@ final class RankingLeader {
     void stopAwaiting(String siteId) {
         awaitedSites.remove(siteId);
         roundSites.remove(siteId);
-    }
-
-    void retainAwaited(Predicate<String> isAwaited) {
-        awaitedSites.removeIf(isAwaited.negate());
-        roundSites.removeIf(isAwaited.negate());
     }
 
     void startRound(List<String> siteIds, long deadlineMs) {

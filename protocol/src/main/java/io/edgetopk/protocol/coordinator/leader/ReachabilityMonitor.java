@@ -3,9 +3,11 @@ package io.edgetopk.protocol.coordinator.leader;
 import io.edgetopk.protocol.coordinator.log.Command.SetReachable;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Decides which sites are reachable: those whose next report is not overdue. Changes go to the replicated log. */
@@ -24,12 +26,16 @@ final class ReachabilityMonitor {
     private final Batcher batcher;
     private final Map<String, Expectation> reachableSites = new LinkedHashMap<>();
 
+    /** A lower bound on when each reachable site is due. */
+    private long minDueMs = Long.MAX_VALUE;
+
     ReachabilityMonitor(Batcher batcher) {
         this.batcher = batcher;
     }
 
     /** Gives the sites that the previous leader could reach one timeout to report to this one. */
     void inherit(Collection<SiteRecord> sites, long nowMs) {
+        minDueMs = Math.min(minDueMs, nowMs);
         for (SiteRecord site : sites) {
             if (site.isReachable()) {
                 reachableSites.put(site.id, new Expectation(nowMs, TIMEOUT_MS));
@@ -46,12 +52,19 @@ final class ReachabilityMonitor {
         String siteId = session.getSiteId();
         Expectation expectation =
                 new Expectation(dueMs, session.getRoundTripMs().orElse(TIMEOUT_MS));
+        minDueMs = Math.min(minDueMs, dueMs);
         if (nowMs - dueMs < UNPROVED_TIMEOUT_MS && reachableSites.put(siteId, expectation) == null) {
             batcher.add(new SetReachable(siteId, true), proposeByMs);
         }
     }
 
-    void expireSites(boolean rankingWaits, int tickMs, long proposeByMs, long nowMs) {
+    /** Returns the ids of the sites that have become unreachable. */
+    List<String> expireSites(boolean rankingWaits, int tickMs, long proposeByMs, long nowMs) {
+        if (nowMs - (rankingWaits ? UNPROVED_TIMEOUT_MS : TIMEOUT_MS) <= minDueMs) {
+            return List.of();
+        }
+        List<String> expiredIds = new ArrayList<>();
+        minDueMs = Long.MAX_VALUE;
         Iterator<Map.Entry<String, Expectation>> iterator =
                 reachableSites.entrySet().iterator();
         while (iterator.hasNext()) {
@@ -59,9 +72,13 @@ final class ReachabilityMonitor {
             long shortTimeoutMs = getShortTimeoutMs(entry.getValue().roundTripMs(), tickMs);
             if (nowMs - entry.getValue().dueMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)) {
                 batcher.add(new SetReachable(entry.getKey(), false), proposeByMs);
+                expiredIds.add(entry.getKey());
                 iterator.remove();
+            } else {
+                minDueMs = Math.min(minDueMs, entry.getValue().dueMs());
             }
         }
+        return expiredIds;
     }
 
     /** Allows for the repair of a lost report, which takes another round trip, as far as the current view then stays fresh. */
