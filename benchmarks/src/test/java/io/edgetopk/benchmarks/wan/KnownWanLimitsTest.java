@@ -3,7 +3,6 @@ package io.edgetopk.benchmarks.wan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -33,16 +32,6 @@ final class KnownWanLimitsTest {
         Scenario scenario = createScenario("drifting-600ms-loss", 10, 20, 60);
         scenario.lossRate = 0.05;
         assertThat(measureMaxDelaySeconds(scenario)).isGreaterThan(PROMISED_DELAY_SECONDS);
-    }
-
-    /** The delay depends on the election's random timeout, so the search ends at the first seed that is late. */
-    @Test
-    void knownBugLeaderFailureMakesAnswersLate() {
-        Scenario scenario = createScenario("leader-killed", 25, 40, 15);
-        scenario.rankings.removeIf(ranking -> !ranking.name().equals("default"));
-        boolean isLate = IntStream.rangeClosed(1, 20)
-                .anyMatch(seed -> measureMaxDelaySeconds(scenario, seed) > PROMISED_DELAY_SECONDS);
-        assertThat(isLate).isTrue();
     }
 
     @Test

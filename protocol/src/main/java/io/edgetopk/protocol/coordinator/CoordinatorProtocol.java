@@ -7,6 +7,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.leader.Batcher;
+import io.edgetopk.protocol.coordinator.leader.CopyCollector;
 import io.edgetopk.protocol.coordinator.leader.Leader;
 import io.edgetopk.protocol.coordinator.leader.SiteLink;
 import io.edgetopk.protocol.coordinator.log.Command;
@@ -22,6 +23,7 @@ import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SnapshotCodec;
 import io.edgetopk.protocol.link.Fragments;
+import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.CountReply;
 import io.edgetopk.protocol.message.Message.FollowerNotice;
@@ -57,6 +59,8 @@ import org.jspecify.annotations.Nullable;
  * current only after a {@link Commands#createBarrier()} that was submitted after the read arrived.
  */
 public final class CoordinatorProtocol implements LinkProtocol {
+    public static final int DEFAULT_ELECTION_TIMEOUT_MS = 300;
+
     /** What a site may send after its hello. */
     private static final Set<Class<?>> SESSION_MESSAGES = Set.of(
             Report.class,
@@ -67,12 +71,14 @@ public final class CoordinatorProtocol implements LinkProtocol {
             CountReply.class,
             Message.ConfirmationRequest.class,
             Message.Fragment.class,
+            Message.ReportCopies.class,
             Message.MergeRequest.class,
             Message.Bulk.class,
             Message.BulkReceived.class);
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;
+    private final int electionTimeoutMs;
 
     /** The authenticated site of each open link. */
     private final Map<Long, String> siteIds = new HashMap<>();
@@ -81,6 +87,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private final Map<Long, SiteLink> links = new LinkedHashMap<>();
 
     private final Map<Long, Fragments> fragments = new HashMap<>();
+
+    private final CopyCollector copies = new CopyCollector();
 
     private ReplicatedState state = new ReplicatedState();
     private @Nullable Leader leader;
@@ -96,8 +104,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
         this(settings, ParallelRunner.SERIAL);
     }
 
-    /** {@code runner} verifies and plans the rankings. */
     public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner) {
+        this(settings, runner, DEFAULT_ELECTION_TIMEOUT_MS);
+    }
+
+    /** {@code runner} verifies and plans the rankings. The tick leaves time for an election after {@code electionTimeoutMs}. */
+    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, int electionTimeoutMs) {
+        this.electionTimeoutMs = electionTimeoutMs;
         this.settings = settings;
         this.runner = runner;
     }
@@ -119,12 +132,18 @@ public final class CoordinatorProtocol implements LinkProtocol {
             try {
                 if (siteId != null) {
                     dispatch(linkId, siteId, frame, nowMs, output);
+                    expectNextTick(linkId, nowMs, output);
                 }
             } catch (MalformedDataException exception) {
                 String reason = "site " + siteId + ": malformed frame: " + exception.getMessage();
                 output.closes().add(new Output.Close(linkId, reason));
             }
         });
+    }
+
+    /** Call for each frame of {@link BackupCodec}, which the driver handles itself. */
+    public Output handleBackupFrame(long linkId, long nowMs) {
+        return runStep(nowMs, output -> expectNextTick(linkId, nowMs, output));
     }
 
     @Override
@@ -150,11 +169,20 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, runner, nowMs, output);
+                leader = new Leader(state, links, batcher, copies, runner, electionTimeoutMs, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
         });
+    }
+
+    /** Call once when the leader has been silent for longer than usual, well before an election. A false alarm costs only bytes. */
+    public Output handleLeaderSuspected(long nowMs) {
+        Output output = Output.create();
+        if (leader == null) {
+            copies.requestCopies(state, links.values(), nowMs, output);
+        }
+        return output;
     }
 
     /** Call when a proposal has failed or timed out. It is proposed again, and takes effect at most once. */
@@ -188,6 +216,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
             command = refusal.isEmpty() ? conditional.command() : new Command.Barrier(Command.Barrier.Cause.READ);
         }
         ReplicatedState.Result result = state.apply(stamp, command, runner);
+        copies.removeExpired(nowMs);
         lastCommandError = refusal.orElse(result.error());
         Output output =
                 stamp.term() > knownTerm ? handleLeaderChanged(stamp.term(), null, false, nowMs) : Output.create();
@@ -403,6 +432,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return output;
     }
 
+    private void expectNextTick(long linkId, long nowMs, Output output) {
+        SiteLink link = links.get(linkId);
+        if (link != null && leader != null) {
+            leader.expectNextTick(link, nowMs, output);
+        }
+    }
+
     private void removeClosedLinks(Output output) {
         output.closes().forEach(close -> removeLink(close.linkId()));
     }
@@ -428,8 +464,13 @@ public final class CoordinatorProtocol implements LinkProtocol {
             handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
         } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
-        } else if (leader != null) {
-            leader.handleMessage(link, message, nowMs, output);
+        } else {
+            if (message instanceof Message.ReportCopies received) {
+                copies.handleCopies(linkId, received, nowMs);
+            }
+            if (leader != null) {
+                leader.handleMessage(link, message, nowMs, output);
+            }
         }
     }
 
