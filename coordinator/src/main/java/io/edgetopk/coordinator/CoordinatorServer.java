@@ -52,6 +52,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -99,7 +100,9 @@ public final class CoordinatorServer implements Closeable {
         advertisedSiteAddress = chooseSiteAddress(settings);
         driver = new CoordinatorProtocolDriver(
                 new CoordinatorProtocol(
-                        settings.ranking(), tasks -> tasks.parallelStream().forEach(Runnable::run)),
+                        settings.ranking(),
+                        tasks -> tasks.parallelStream().forEach(Runnable::run),
+                        settings.electionTimeoutMs()),
                 recentStates,
                 new DriverEnvironment());
         replica = new RaftReplica(
@@ -161,9 +164,11 @@ public final class CoordinatorServer implements Closeable {
 
     private void startListening() throws IOException {
         replica.setRemovalCheck(ReplicaDetails::findMissingHistory);
-        replica.start();
+        // The replica's first barrier makes the sites reconnect, so nothing slow may come between its start and their
+        // port.
         var linkServer =
                 new LinkServer(linkLoops, credentials, NodeRole.SITE, linkCounters, driver, this::findRelayTarget);
+        replica.start();
         Listener links = linkServer.listen(settings.siteListenAddress());
         sitePortMonitor.start();
         periodDriver.start();
@@ -202,6 +207,11 @@ public final class CoordinatorServer implements Closeable {
         CoordinatorMetrics.registerMetrics(metrics, recentStates::getLatest, replica);
         linkCounters.registerMetrics(metrics, "edgetopk_wan");
         metrics.addGauge("edgetopk_site_links", "Open links from sites.", driver::getLinkCount);
+        metrics.addCounter(
+                "edgetopk_site_late_proofs",
+                "Proofs of any ranking that had events of the site over 2 s old, by cause: link, site, round or commit.",
+                List.of("site", "cause"),
+                driver::getLateCounts);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
         credentials.registerMetrics(metrics);
     }
@@ -260,6 +270,7 @@ public final class CoordinatorServer implements Closeable {
 
     private final class DriverEnvironment implements CoordinatorProtocolDriver.Environment {
         private final HistorySampler sampler = new HistorySampler();
+        private final WarmUpStarter warmUp = new WarmUpStarter();
 
         private final Map<String, AnswerLog> answerLogs = new HashMap<>();
 
@@ -304,6 +315,11 @@ public final class CoordinatorServer implements Closeable {
         @Override
         public void handleBackupFrame(Link link, byte[] frame) {
             periodDriver.handleFrame(link, frame);
+        }
+
+        @Override
+        public void handleLinkOpened(int linkCount) {
+            warmUp.handleLinkCount(linkCount);
         }
 
         @Override

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
@@ -169,6 +170,25 @@ final class ProtocolRun implements ClusterObserver {
 
     void pauseLeader() {
         leader.getProcess().pause();
+    }
+
+    /** Elections then take 0.27 to 0.43 s, as they did with 400 real sites. The default range also covers an overloaded machine. */
+    void useMeasuredElections() {
+        cluster.getLog().setElectionTimeoutUs(270 * MILLISECOND_US, 430 * MILLISECOND_US);
+    }
+
+    /** Resumes each paused replica, and starts each killed one with an empty disk. */
+    void recoverReplicas() {
+        leader.saveSnapshot(true);
+        for (CoordinatorNode node : cluster.getCoordinators()) {
+            if (node.getProcess().isAlive()) {
+                node.getProcess().resume();
+            } else {
+                node.deleteSnapshot();
+                node.start(node.getSettings());
+                submit(Commands.createBarrierAfterRestart(Barrier.Cause.RESTART));
+            }
+        }
     }
 
     void killFollower() {
@@ -385,7 +405,7 @@ final class ProtocolRun implements ClusterObserver {
     public void handleFrameSent(Host sender, long linkId, byte[] frame) {
         totals.add(Totals.PACKET_HEADER_BYTES, (double) (WireCost.getDatagramLinkBytes(frame.length) - frame.length));
         if (!coordinatorHosts.contains(sender)) {
-            computation.countSiteFrame(frame.length);
+            computation.countSiteFrame(frame);
         }
     }
 

@@ -8,6 +8,7 @@ import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
@@ -17,8 +18,9 @@ import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +64,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         /** {@code frame} is one of {@link BackupCodec}. */
         void handleBackupFrame(Link link, byte[] frame);
 
+        /** Runs on an I/O thread. {@code linkCount} includes the new link. */
+        void handleLinkOpened(int linkCount);
+
         void handleLinkClosed(long linkId);
 
         void handleFatalError(Throwable cause);
@@ -75,8 +80,8 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     private final Map<Long, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    /** By link id, when the site's next tick is due. */
-    private final Map<Long, Long> expectedAtMs = new HashMap<>();
+    /** By site id and cause. */
+    private final Map<List<String>, Long> lateCounts = new ConcurrentHashMap<>();
 
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile boolean hasFailed;
@@ -112,6 +117,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     /** Runs {@code query}, which must change nothing, on the protocol's thread. */
     public <T> CompletableFuture<T> readProtocol(Function<CoordinatorProtocol, T> query) {
         return CompletableFuture.supplyAsync(() -> query.apply(protocol), thread);
+    }
+
+    /** Returns by site id and cause how often a ranking has published that site's events late while this replica led. */
+    public Map<List<String>, Long> getLateCounts() {
+        return Collections.unmodifiableMap(lateCounts);
     }
 
     public int getLinkCount() {
@@ -172,6 +182,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     @Override
+    public void handleLeaderSuspected() {
+        submitStep(protocol::handleLeaderSuspected);
+    }
+
+    @Override
     public void handleFatalError(Throwable cause) {
         hasFailed = true;
         environment.handleFatalError(cause);
@@ -185,12 +200,14 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public void handleConnected(Link link) {
         LOG.debug("Accepted {}", link);
         links.put(link.getId(), link);
+        environment.handleLinkOpened(links.size());
         if (link.isPeerOfOldRelease()) {
             LOG.warn(
                     "Site {} runs release 0.4 or older, and is stale until it is upgraded",
                     link.getPeer().id());
             return;
         }
+        link.prepareDatagrams();
         submitStep(
                 nowMs -> protocol.handleConnected(link.getId(), link.getPeer().id(), nowMs));
     }
@@ -226,7 +243,6 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         LOG.info("Closed {}: {}", link, reason);
         links.remove(link.getId());
         submitStep(nowMs -> {
-            expectedAtMs.remove(link.getId());
             environment.handleLinkClosed(link.getId());
             return protocol.handleDisconnected(link.getId(), nowMs);
         });
@@ -239,15 +255,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         thread.shutdown();
     }
 
-    /** Any frame meets the link's expectation, so this one renews it. */
     private Output handleBackupFrame(Link link, byte[] frame, long nowMs) {
         environment.handleBackupFrame(link, frame);
-        Output output = Output.create();
-        long delayMs = expectedAtMs.getOrDefault(link.getId(), nowMs) - nowMs;
-        if (delayMs > 0) {
-            output.expectations().add(new Output.Expectation(link.getId(), delayMs));
-        }
-        return output;
+        return protocol.handleBackupFrame(link.getId(), nowMs);
     }
 
     /** After a failure the state is undefined, so nothing is applied to it and no snapshot of it is taken. */
@@ -304,9 +314,12 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         for (Output.Expectation expectation : output.expectations()) {
             Link link = links.get(expectation.linkId());
             if (link != null) {
-                expectedAtMs.put(link.getId(), MonotonicClock.getNowMs() + expectation.delayMs());
                 link.expectFrame(expectation.delayMs());
             }
+        }
+        for (LateSite late : output.lateSites()) {
+            LOG.debug("{}", late);
+            lateCounts.merge(List.of(late.siteId(), late.cause().name().toLowerCase(Locale.ROOT)), 1L, Long::sum);
         }
         for (Output.Close close : output.closes()) {
             Link link = links.get(close.linkId());

@@ -17,6 +17,7 @@ import io.edgetopk.protocol.codec.Payload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -66,6 +67,7 @@ public final class CertificateBuilder {
     private final LoadMeter loadMeter = new LoadMeter();
     private final LargeKeyFinder finder = new LargeKeyFinder();
     private final DormancyPolicy dormancy = new DormancyPolicy();
+    private final LocatorPolicy locators;
     private SiteCertificate latest;
 
     /** The part of the total that the latest certificate has no entry or offset for, and its growth in the last tick. */
@@ -74,9 +76,12 @@ public final class CertificateBuilder {
     private double untrackedGrowth;
 
     private boolean hasDeferredKeys;
+    private boolean hasWaitingNames;
 
-    public CertificateBuilder(SiteCertificate base) {
+    /** {@code clusterId} is the secret of the {@link io.edgetopk.protocol.Locators locators}. */
+    public CertificateBuilder(SiteCertificate base, long clusterId) {
         latest = base;
+        locators = new LocatorPolicy(clusterId);
     }
 
     /** Returns true if the site must keep its cut once it has adopted the encoded {@code pendingPlans}. */
@@ -97,7 +102,8 @@ public final class CertificateBuilder {
      */
     public Result build(List<Payload> plans, Cut cut, CutKind kind, double elapsedTicks, KeyBudget budget) {
         Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
-        Coverage coverage = cut.getCoverage();
+        Coverage coverage =
+                cut.getCoverage().withFindsLocators(cut.findsLocators(locators.selectFunction(base.limits())));
         long progressPerTick = kind == CutKind.NEW
                 ? loadMeter.update(
                         base.progressPerTick(),
@@ -107,6 +113,7 @@ public final class CertificateBuilder {
         Certificate draft = base.advanceTo(coverage, progressPerTick);
 
         hasDeferredKeys = false;
+        hasWaitingNames = false;
         CertificateDiff diff = kind == CutKind.HELD && plans.isEmpty()
                 ? CertificateDiff.createEmpty(draft)
                 : computeDiff(draft, cut, kind == CutKind.NEW ? elapsedTicks : 0, budget);
@@ -119,26 +126,30 @@ public final class CertificateBuilder {
                 && isBelowCapacity
                 && !diff.addedKeys().isEmpty()
                 && !hasDeferredKeys;
-        return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys);
+        return new Result(latest, step, DiffCodec.encode(List.of(step)), hasWaitingKeys || hasWaitingNames);
     }
 
     /** Returns the changes that make {@code draft} true of {@code cut}. {@code elapsedTicks} is 0 unless that is new. */
     private CertificateDiff computeDiff(Certificate draft, Cut cut, double elapsedTicks, KeyBudget budget) {
         DormantOffsets offsets = latest.offsets();
-        EntrySelection selection = new EntrySelection(draft, offsets, cut, finder, budget, dormancy.getReservedUnits());
+        long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
+        locators.startReport(draft, elapsedTicks > 0, minRisingCount);
+        EntrySelection selection =
+                new EntrySelection(draft, offsets, cut, finder, locators, budget, dormancy.getReservedUnits());
         dormancy.recordGrowth(selection.grownDormantCount, offsets.getKeyCount(), elapsedTicks);
         hasDeferredKeys = selection.hasDeferredKeys;
+        hasWaitingNames = selection.locators.hasWaitingNames;
         long[] counts = selection.counts;
-        BitSet violations = RuleChecker.findViolations(draft, counts, selection.retained);
+        BitSet violations = RuleChecker.findViolations(draft, counts, selection.entries.retained);
         List<Integer> evicted = new ArrayList<>();
         List<IndexedCount> exactCounts = new ArrayList<>();
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
         for (int index = 0; index < counts.length; index++) {
-            if (selection.deactivated.get(index)) {
+            if (selection.entries.deactivated.get(index)) {
                 deactivations.add(new IndexedCount(
                         index, dormancy.chooseOffset(draft, draft.entries().get(index), counts[index])));
-            } else if (!selection.retained.get(index)) {
+            } else if (!selection.entries.retained.get(index)) {
                 evicted.add(index);
             } else if (violations.get(index)) {
                 Entry entry = draft.entries().get(index);
@@ -148,17 +159,21 @@ public final class CertificateBuilder {
                 }
             }
         }
-        long minRisingCount = elapsedTicks > 0 ? computeMinRisingCount(draft) : Long.MAX_VALUE;
         List<AddedKey> addedKeys = new ArrayList<>();
         int reactivationCount = 0;
-        for (KeyCount added : selection.addedKeys) {
+        for (KeyCount added : sortForCoding(selection.entries.addedKeys)) {
             long offset = offsets.find(added.key());
             if (offset != DormantOffsets.NONE) {
                 reactivations.add(new IndexedCount(counts.length + addedKeys.size(), offset));
                 reactivationCount++;
             }
-            boolean rising = offset != DormantOffsets.NONE || added.count() >= minRisingCount;
-            addedKeys.add(new AddedKey(added.key(), added.count(), rising));
+            Entry previous = selection.locators.findPreviousEntry(added.key());
+            boolean rising = offset != DormantOffsets.NONE
+                    || (previous == null
+                            ? added.count() >= minRisingCount
+                            : locators.isRising(previous, added.count()));
+            addedKeys.add(new AddedKey(
+                    added.key(), added.count(), rising, selection.locators.watchedNames.contains(added.key())));
         }
         dormancy.recordAddedKeys(reactivationCount, addedKeys.size() - reactivationCount);
         measureUntrackedTotal(draft, selection, elapsedTicks);
@@ -178,6 +193,17 @@ public final class CertificateBuilder {
                 reactivations);
     }
 
+    /** Counts are coded as differences, and ascending locators as gaps. Names of one count keep their order. */
+    private static List<KeyCount> sortForCoding(List<KeyCount> keys) {
+        return keys.stream()
+                .sorted(Comparator.comparingLong(KeyCount::count)
+                        .reversed()
+                        .thenComparingLong(key -> key.key().isLocator()
+                                ? Integer.toUnsignedLong(key.key().getLocatorValue())
+                                : -1))
+                .toList();
+    }
+
     private long computeMinRisingCount(Certificate draft) {
         Certificate previous = latest.certificate();
         double borderShare = previous.getBorder()
@@ -193,8 +219,10 @@ public final class CertificateBuilder {
             double unexpired = untrackedTotal * (1 - FixedPointRatio.toDouble(draft.expiredShare()));
             untrackedGrowth = (total - unexpired) / Math.max(1, elapsedTicks);
         }
-        untrackedTotal =
-                total - selection.addedKeys.stream().mapToLong(KeyCount::count).sum();
+        untrackedTotal = total
+                - selection.entries.addedKeys.stream()
+                        .mapToLong(KeyCount::count)
+                        .sum();
     }
 
     /** With a planned border of 0 every key must be sent, and none that waits has more than {@code raisedBorder}. */

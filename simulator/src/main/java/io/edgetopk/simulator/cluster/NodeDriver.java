@@ -8,7 +8,6 @@ import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.SimulatedLink;
 import io.edgetopk.simulator.network.Socket;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -24,9 +23,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
     final ClusterObserver observer;
     private final DeadlineTimer timer;
     private final Map<Long, SimulatedLink> links = new TreeMap<>();
-
-    /** By link id, when the next frame is due. */
-    private final Map<Long, Long> expectedAtMs = new HashMap<>();
 
     private long lastLinkId;
 
@@ -82,7 +78,6 @@ abstract class NodeDriver<P extends LinkProtocol> {
         for (Output.Expectation expectation : output.expectations()) {
             SimulatedLink link = links.get(expectation.linkId());
             if (link != null) {
-                expectedAtMs.put(expectation.linkId(), process.getClock().getMonotonicMs() + expectation.delayMs());
                 link.expectFrame(expectation.delayMs());
             }
         }
@@ -102,18 +97,15 @@ abstract class NodeDriver<P extends LinkProtocol> {
         }
     }
 
-    final Set<Long> getLinkIds() {
-        return links.keySet();
+    final void prepareDatagrams(long linkId) {
+        SimulatedLink link = links.get(linkId);
+        if (link != null) {
+            link.prepareDatagrams();
+        }
     }
 
-    /** Any frame meets the link's expectation, so this one renews it. */
-    private void receiveBackupFrame(long linkId, byte[] frame) {
-        long delayMs =
-                expectedAtMs.getOrDefault(linkId, 0L) - process.getClock().getMonotonicMs();
-        if (delayMs > 0 && links.containsKey(linkId)) {
-            links.get(linkId).expectFrame(delayMs);
-        }
-        handleBackupFrame(linkId, frame);
+    final Set<Long> getLinkIds() {
+        return links.keySet();
     }
 
     final long allocateLinkId() {
@@ -134,7 +126,7 @@ abstract class NodeDriver<P extends LinkProtocol> {
             @Override
             public void handleFrame(byte[] frame) {
                 if (BackupCodec.isBackupFrame(frame)) {
-                    receiveBackupFrame(linkId, frame);
+                    handleBackupFrame(linkId, frame);
                     return;
                 }
                 observer.handleFrameReceived(host, frame);
