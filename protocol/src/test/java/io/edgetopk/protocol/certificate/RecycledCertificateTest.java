@@ -88,7 +88,7 @@ class RecycledCertificateTest {
         Certificate previous = site.getCertificate();
         List<Plan> plans =
                 previous.planEpoch() == 0 || random.nextBoolean() ? List.of(site.createRandomPlan(random)) : List.of();
-        site.addRandomEvents(random, 100_000, random.nextBoolean() ? 1 : 0.2);
+        site.addRandomEvents(random, 100_000, List.of(1.0, 0.2, 0.0).get(random.nextInt(3)));
         Payload report = site.report(plans, 1000);
         byte[] damaged = report.bytes().clone();
         damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
