@@ -14,6 +14,9 @@ final class ScenarioOptions {
     @Option(names = "--sites", description = "Overrides the number of sites.")
     private @Nullable Integer siteCount;
 
+    @Option(names = "--lost-sites", description = "Overrides the number of sites that are cut off.")
+    private @Nullable Integer lostSiteCount;
+
     @Option(names = "--rate", description = "Overrides the mean events per second of a site.")
     private @Nullable Integer eventsPerSecond;
 
@@ -61,7 +64,8 @@ final class ScenarioOptions {
 
     /** @throws IllegalArgumentException if a value does not fit {@code scenario} */
     void applyTo(Scenario scenario) {
-        override("--sites", siteCount, scenario.lostSiteCount + 1, value -> scenario.traffic.siteCount = value);
+        override("--lost-sites", lostSiteCount, 0, value -> scenario.lostSiteCount = value);
+ override("--sites", siteCount, scenario.lostSiteCount + 1, value -> scenario.traffic.siteCount = value);
         override("--rate", eventsPerSecond, 1, value -> scenario.traffic.eventsPerSecond = value);
         override("--age", ageSeconds, 0, value -> scenario.traffic.ageSeconds = value);
         override("--warm-up", warmUpSeconds, 0, value -> scenario.warmUpSeconds = value);

@@ -93,8 +93,9 @@ final class Scenarios {
             define("events", "crowd-arrives", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), measure(20, 40), s -> {
                 s.traffic.flashStartSeconds = 22;
             }),
-            define("events", "sites-return", CDN, SIX, age(300), loseSites(40, 15), measure(45, 15), s -> {
-                s.siteReturnSeconds = 45;
+            define("events", "sites-return", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), loseSites(40, 15), measure(325, 15), s -> {
+                s.siteReturnSeconds = 325;
+ s.traffic.retainedCutCount = 32; // A site that is cut off seals cuts until its link times out.
             }),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
@@ -115,6 +116,7 @@ final class Scenarios {
             define("sharing", "regions-1", CDN, SETTLED, rankWindows("5m")),
             define("sharing", "regions-12", CDN, SETTLED, rank(createRegionalRankings())),
             define("sharing", "rankings-32", CDN, age(3_600), measure(60, 120), rank(create32Rankings())),
+            define("sharing", "rankings-100", CDN, age(300), measure(30, 30), rank(create100Rankings())),
             define("content", "live-channels", send(WorkloadKind.CHANNELS, 0), scale(50, 20_000), measure(0, 60), s -> {
                 s.traffic.segmentsPerSecond = 30;
             }),
@@ -306,6 +308,20 @@ final class Scenarios {
                         .map(window -> new Ranking(
                                 projection.getKey() + "-" + window, projection.getValue() + " window=" + window, 0)))
                 .toList();
+    }
+
+    /** Five windows over each of 20 projections. The last is created in the measurement. */
+    private static List<Ranking> create100Rankings() {
+        List<Ranking> rankings = new ArrayList<>();
+        for (String key : List.of("key=key", "key=path", "key=client", "key=key weight=bytes")) {
+            for (String condition : List.of("status>=200", "status=200", "status=206", "status<400", "status>=300")) {
+                for (String window : List.of("2m", "5m", "15m", "1h", "all")) {
+                    String fields = key + " where=" + condition + " window=" + window;
+                    rankings.add(new Ranking("r" + rankings.size(), fields, rankings.size() == 99 ? 45 : 0));
+                }
+            }
+        }
+        return rankings;
     }
 
     /** Beside {@code default}, rankings in which every event has a new key. */

@@ -70,6 +70,8 @@ final class RankingReporter {
 
     private boolean hasUnsentPart;
     private boolean hasUrgentPlan;
+    /** False until the session's first plan. A certificate under older rules, or none, would leave the ranking unproved for all sites. */
+    private boolean hasPlan;
     private long builtAtMs = Long.MIN_VALUE;
     private double compressionRatio = INITIAL_COMPRESSION_RATIO;
 
@@ -112,6 +114,7 @@ final class RankingReporter {
         PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(nowMs));
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
         pendingPlans.add(encodedPlan);
+ hasPlan = true;
         hasUrgentPlan |= isUrgent;
         return isUrgent;
     }
@@ -149,7 +152,7 @@ final class RankingReporter {
 
     /** Returns when the next certificate is due: for a tick or an urgent plan at once, and for waiting keys when the link is idle. */
     long getNextDeadlineMs() {
-        if (stream.isBusy || hasUnsentPart || scheduler.isChannelFull(index)) {
+        if (!hasPlan || stream.isBusy || hasUnsentPart || scheduler.isChannelFull(index)) {
             return Long.MAX_VALUE;
         } else if (pendingTick != null || (hasUrgentPlan && cut != null)) {
             return builtAtMs;

@@ -9,8 +9,7 @@ import java.util.Optional;
 
 /** One ranking at one site: the snapshots at which its panes start, and its latest cuts. */
 public final class RankingCounter {
-    /** An answer can be checked until its site has sealed this many further cuts. */
-    private static final int RETAINED_CUT_COUNT = 16;
+    
 
     private record Pane(long startMs, CountSnapshot countsBefore) {}
 
@@ -114,7 +113,7 @@ public final class RankingCounter {
                 windowEndMs,
                 List.of());
         cuts.addFirst(new ModelledCut(this, coverage, start, end, cuts.peekFirst(), nowEpochMs));
-        if (cuts.size() > RETAINED_CUT_COUNT) {
+        if (cuts.size() > traffic.getRetainedCutCount()) {
             cuts.removeLast();
         }
         return cuts.getFirst();

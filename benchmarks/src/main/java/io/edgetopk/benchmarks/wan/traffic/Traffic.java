@@ -107,7 +107,11 @@ public final class Traffic {
         return MIN_TAIL_SHARE_TIMES_K / spec.k;
     }
 
-    boolean followsSearchThreshold() {
+    int getRetainedCutCount() {
+ return spec.retainedCutCount;
+}
+
+ boolean followsSearchThreshold() {
         return spec.followsSearchThreshold;
     }
 

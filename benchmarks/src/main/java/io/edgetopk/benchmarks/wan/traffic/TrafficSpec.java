@@ -47,6 +47,8 @@ public final class TrafficSpec {
 
     /** If positive, the clients are this many and equally active, which {@code load} cannot generate. */
     public int flatClientCount;
+    /** An answer can be checked until its site has sealed this many further cuts. */
+    public int retainedCutCount = 16;
 
     /**
      * Whether events of the tail become keys once a site has searched below their weight. A site's first search has
