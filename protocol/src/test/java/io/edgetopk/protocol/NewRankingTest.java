@@ -78,6 +78,25 @@ class NewRankingTest {
     }
 
     @Test
+    void updateOfALargeCatalogHasOnlyTheChangedRanking() {
+        cluster.checksRestoredReplica = false;
+        for (int index = 0; index < 40; index++) {
+            cluster.sent.clear();
+            cluster.commit(Commands.putRanking("ranking-" + index, RankingDefinition.fromFields(Map.of("window", "1h"))));
+            cluster.runFor(50);
+        }
+        assertThat(cluster.sent)
+                .filteredOn(sent -> sent.message() instanceof Message.CatalogUpdate)
+                .hasSize(cluster.sites.size())
+                .allMatch(sent -> sent.byteCount() < 300);
+        cluster.commit(Commands.deleteRanking("ranking-7"));
+        cluster.commit(Commands.reset("s0"));
+        cluster.runFor(1000);
+
+        assertThat(cluster.sites).allMatch(site -> site.registration.catalog().equals(cluster.coordinator.getCatalog()));
+    }
+
+    @Test
     void plannerWaitsForTheFirstReportsOfAQuorum() {
         cluster.commit(Commands.deleteRanking("default"));
         cluster.runFor(3000);

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.message;
 
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.link.KeyNames;
@@ -147,10 +148,11 @@ public sealed interface Message {
     /**
      * Leader to site: the rankings have changed.
      *
-     * @param streams one for each entry of {@code catalog} that the hello selects and the session lacks
+     * @param delta relative to the catalog of the session's previous update, or of its {@link Resume}
+     * @param streams one for each entry of the catalog that the hello selects and the session lacks
      * @param lastTickMs the time of the site's latest tick that the leader had received, or {@link #NO_TICK}
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long lastTickMs) implements Message {
+    record CatalogUpdate(CatalogDelta delta, List<StreamStart> streams, long lastTickMs) implements Message {
         public static final long NO_TICK = Long.MIN_VALUE;
 
         /**
@@ -159,9 +161,7 @@ public sealed interface Message {
          */
         public static final long ADOPTION_WAIT_MS = 5000;
 
-        public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
-            this(catalog, streams, NO_TICK);
-        }
+        
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.message;
 
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.FormatVersion;
@@ -92,7 +93,7 @@ public final class MessageCodec {
             writer.writeUnsigned(received.rankingIndex());
         } else if (message instanceof CatalogUpdate update) {
             writer.writeEnum(Type.CATALOG_UPDATE);
-            update.catalog().write(writer);
+            update.delta().write(writer);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
             writer.writeLong(update.lastTickMs());
         } else if (message instanceof Report report) {
@@ -204,8 +205,7 @@ public final class MessageCodec {
                         reader.readUnsigned(), reader.readEnum(Message.MergeReply.Outcome.class), reader.readString());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
-                new CatalogUpdate(
-                        RankingCatalog.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
+                new CatalogUpdate(CatalogDelta.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader));

@@ -43,12 +43,12 @@ final class ReportSender {
         timeCoder = new TickTimeCoder(startMs);
     }
 
-    /** No live answer waits for the keys of an internal ranking, so they never take the routine lane. */
+    /** The replies of rounds go first. No live answer waits for the keys of an internal ranking, so they never take the routine lane. */
     void addPart(ReportPart part) {
         Payload payload = part.result().payload();
         scheduler.addPart(
                 part.source().index,
-                projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
+                part.sealTick() == null ? -1 : projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
                 part,
                 estimateByteCount(payload),
                 part.result().hasWaitingKeys()

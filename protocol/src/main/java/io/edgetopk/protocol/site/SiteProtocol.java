@@ -388,12 +388,11 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.clusterId(),
                 saved.generation(),
                 saved.diverged(),
-                saved.versionEra(),
-                update.catalog(),
+                saved.versionEra(), update.delta().applyTo(saved.catalog()),
                 saved.labels(),
                 saved.retainedCountsIds());
         RankingCatalog counted = received.getCountedRankings();
-        if (saved.catalog().isNewerThan(update.catalog())
+        if (saved.catalog().isNewerThan(received.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
             sendHellos(List.of(linkId), output);

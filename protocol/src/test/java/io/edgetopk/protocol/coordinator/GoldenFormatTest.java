@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.FormatVersion;
@@ -218,7 +219,7 @@ class GoldenFormatTest {
                 new Message.CountReply(7, 300, 9000, 1, 8000)));
         messages.addAll(List.of(new Message.ConfirmationRequest(3), new Message.Confirmation(3)));
         messages.addAll(List.of(
-                new Message.CatalogUpdate(catalog, streams),
+                new Message.CatalogUpdate(CatalogDelta.compute(RankingCatalog.INITIAL, catalog), streams, Message.CatalogUpdate.NO_TICK),
                 new Message.Bulk(
                         9,
                         5000,

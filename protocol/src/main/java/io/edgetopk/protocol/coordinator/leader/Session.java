@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.VersionEra;
@@ -78,6 +79,7 @@ final class Session {
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
     private long heardAtMs;
     private Schedule sentSchedule;
+ private RankingCatalog sentCatalog;
     private int rateLimit;
     private long toldVersion;
 
@@ -91,6 +93,7 @@ final class Session {
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         sentSchedule = schedule;
+ sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
@@ -120,7 +123,9 @@ final class Session {
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
         long lastTickMs = reportedAtMs == RankedSite.UNKNOWN_TIME ? CatalogUpdate.NO_TICK : reportedAtMs;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), lastTickMs), output);
+        CatalogDelta delta = CatalogDelta.compute(sentCatalog, rankings.getCatalog());
+        sentCatalog = rankings.getCatalog();
+        link.send(new CatalogUpdate(delta, addChannels(rankings), lastTickMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
