@@ -82,7 +82,8 @@ class NewRankingTest {
         cluster.checksRestoredReplica = false;
         for (int index = 0; index < 40; index++) {
             cluster.sent.clear();
-            cluster.commit(Commands.putRanking("ranking-" + index, RankingDefinition.fromFields(Map.of("window", "1h"))));
+            cluster.commit(
+                    Commands.putRanking("ranking-" + index, RankingDefinition.fromFields(Map.of("window", "1h"))));
             cluster.runFor(50);
         }
         assertThat(cluster.sent)
@@ -93,7 +94,8 @@ class NewRankingTest {
         cluster.commit(Commands.reset("s0"));
         cluster.runFor(1000);
 
-        assertThat(cluster.sites).allMatch(site -> site.registration.catalog().equals(cluster.coordinator.getCatalog()));
+        assertThat(cluster.sites)
+                .allMatch(site -> site.registration.catalog().equals(cluster.coordinator.getCatalog()));
     }
 
     @Test

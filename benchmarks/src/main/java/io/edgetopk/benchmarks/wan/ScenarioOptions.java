@@ -65,7 +65,7 @@ final class ScenarioOptions {
     /** @throws IllegalArgumentException if a value does not fit {@code scenario} */
     void applyTo(Scenario scenario) {
         override("--lost-sites", lostSiteCount, 0, value -> scenario.lostSiteCount = value);
- override("--sites", siteCount, scenario.lostSiteCount + 1, value -> scenario.traffic.siteCount = value);
+        override("--sites", siteCount, scenario.lostSiteCount + 1, value -> scenario.traffic.siteCount = value);
         override("--rate", eventsPerSecond, 1, value -> scenario.traffic.eventsPerSecond = value);
         override("--age", ageSeconds, 0, value -> scenario.traffic.ageSeconds = value);
         override("--warm-up", warmUpSeconds, 0, value -> scenario.warmUpSeconds = value);

@@ -93,10 +93,18 @@ final class Scenarios {
             define("events", "crowd-arrives", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), measure(20, 40), s -> {
                 s.traffic.flashStartSeconds = 22;
             }),
-            define("events", "sites-return", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), loseSites(40, 15), measure(325, 15), s -> {
-                s.siteReturnSeconds = 325;
- s.traffic.retainedCutCount = 32; // A site that is cut off seals cuts until its link times out.
-            }),
+            define(
+                    "events",
+                    "sites-return",
+                    CDN,
+                    SIX,
+                    send(WorkloadKind.CDN_CROWD, 300),
+                    loseSites(40, 15),
+                    measure(325, 15),
+                    s -> {
+                        s.siteReturnSeconds = 325;
+                        s.traffic.retainedCutCount = 32; // A site that is cut off seals cuts until its link times out.
+                    }),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
             define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),

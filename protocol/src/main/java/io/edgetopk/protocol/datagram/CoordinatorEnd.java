@@ -37,6 +37,10 @@ public final class CoordinatorEnd extends LinkEnd {
     private long nextTickMs = NEVER;
     private long replyAwaitedSinceMs = NEVER;
     private long urgentSequence;
+    /** The bytes of the site's datagrams since its last tick, and in the tick before. Acknowledgements wait behind them. */
+    private long tickByteCount;
+
+    private long previousTickByteCount;
     private long lossDetectedAtMs = NEVER;
 
     private boolean isStreamClosed;
@@ -82,7 +86,7 @@ public final class CoordinatorEnd extends LinkEnd {
     public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
         if (delivery == Delivery.URGENT) {
             urgentSequence = frames.getSentCount();
-            replyAwaitedSinceMs = nowMs;
+            replyAwaitedSinceMs = nowMs + getSiteQueueMs();
         }
         super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
     }
@@ -140,6 +144,11 @@ public final class CoordinatorEnd extends LinkEnd {
             offeredAtMs = NEVER;
         }
         if (hasDeliveredFrame) {
+            if (nowMs >= nextTickMs) {
+                previousTickByteCount = tickByteCount;
+                tickByteCount = 0;
+            }
+            tickByteCount += isDatagram ? packet.payload().length : 0;
             if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
                 timeout.addSample(nowMs - nextTickMs);
             }
@@ -148,7 +157,7 @@ public final class CoordinatorEnd extends LinkEnd {
                 replyAwaitedSinceMs = NEVER;
             }
         }
-        boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs());
+        boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs() - getSiteQueueMs());
         lossDetectedAtMs = isFrameLost ? Math.min(lossDetectedAtMs, nowMs) : NEVER;
     }
 
@@ -166,6 +175,10 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
         }
         nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private long getSiteQueueMs() {
+        return estimateQueueMs(Math.max(tickByteCount, previousTickByteCount));
     }
 
     private boolean isHeartbeatDue(long nowMs) {

@@ -31,6 +31,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** A missing frame may have been overtaken by this much, without being lost. */
     private static final long REORDERING_MS = 20;
 
+    /** How long a datagram can wait behind the others of its burst. */
+    private static final long MAX_BURST_MS = 200;
     /** The IP and UDP headers. */
     private static final int PACKET_HEADER_BYTES = 28;
 
@@ -202,6 +204,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         return unansweredRequestCount > 0 ? nextRequestMs : Math.max(getMissingSinceMs(), nextRequestMs);
     }
 
+    /** Returns how long a datagram can wait on the link in a tick of {@code byteCount} bytes. */
+    final long estimateQueueMs(long byteCount) {
+        return Math.min(MAX_BURST_MS, 1000 * byteCount / linkBytesPerSecond);
+    }
+
     final long getLastSentMs() {
         return lastSentMs;
     }
@@ -242,13 +249,13 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         requestedAtMs = nowMs;
         nextRequestMs = nowMs + timeout.getMs();
         unansweredRequestCount++;
-        repeatByDatagram(Kind.REQUEST, listFramesForRequest(), nowMs);
+        repeatByDatagram(Kind.REQUEST, removeFramesInFlight(listFramesForRequest(), nowMs), nowMs);
     }
 
     final void requestOnStream(long nowMs) {
         if (!isStreamRequestPending) {
             isStreamRequestPending = true;
-            repeatOnStream(Kind.REQUEST, listFramesForRequest(), nowMs);
+            repeatOnStream(Kind.REQUEST, removeFramesInFlight(listFramesForRequest(), nowMs), nowMs);
         }
     }
 
@@ -274,9 +281,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         frames.handlePacket(packet, output.receivedFrames());
         gapDeadlineMs = frames.hasGap() ? Math.min(gapDeadlineMs, nowMs + REORDERING_MS) : NEVER;
         if (packet.kind() == Kind.REQUEST && isDatagram) {
-            repeatByDatagram(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+            repeatByDatagram(Kind.RESPONSE, removeFramesInFlight(frames.listUnacknowledged(), nowMs), nowMs);
         } else if (packet.kind() == Kind.REQUEST) {
-            repeatOnStream(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+            repeatOnStream(Kind.RESPONSE, removeFramesInFlight(frames.listUnacknowledged(), nowMs), nowMs);
         } else if (packet.kind() == Kind.STOP && usesDatagrams) {
             stopDatagrams(nowMs);
         }
@@ -293,6 +300,23 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     private long getMissingSinceMs() {
         return Math.min(gapDeadlineMs, getExpectationDeadlineMs());
+    }
+
+    /**
+     * Returns the first of {@code unacknowledged}, up to a datagram's bytes, and all that are older than a round trip. The rest of a
+     * long burst has not been missed yet, and repeating it on both paths would delay the next one.
+     */
+    private List<SentFrame> removeFramesInFlight(List<SentFrame> unacknowledged, long nowMs) {
+        int frameCount = 0;
+        long byteCount = 0;
+        for (SentFrame frame : unacknowledged) {
+            byteCount += frame.bytes.length;
+            if (byteCount > DatagramCodec.MAX_FRAME_BYTES && nowMs - frame.sentAtMs < timeout.getMs() + MAX_BURST_MS) {
+                break;
+            }
+            frameCount++;
+        }
+        return unacknowledged.subList(0, frameCount);
     }
 
     /** Sends at least one packet of {@code kind}, and as many of the frames as the link has capacity for. */

@@ -1,10 +1,10 @@
 package io.edgetopk.protocol.message;
 
-import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -160,8 +160,6 @@ public sealed interface Message {
          * creation, although the clocks differ by 2 s, it allows 2 s for that, and its log has times to within 1 s.
          */
         public static final long ADOPTION_WAIT_MS = 5000;
-
-        
     }
 
     /**

@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.message;
 
-import io.edgetopk.protocol.ranking.CatalogDelta;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.FormatVersion;
@@ -32,6 +31,7 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -205,7 +205,8 @@ public final class MessageCodec {
                         reader.readUnsigned(), reader.readEnum(Message.MergeReply.Outcome.class), reader.readString());
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
-                new CatalogUpdate(CatalogDelta.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
+                new CatalogUpdate(
+                        CatalogDelta.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader));

@@ -72,6 +72,7 @@ final class RankingReporter {
     private boolean hasUrgentPlan;
     /** False until the session's first plan. A certificate under older rules, or none, would leave the ranking unproved for all sites. */
     private boolean hasPlan;
+
     private long builtAtMs = Long.MIN_VALUE;
     private double compressionRatio = INITIAL_COMPRESSION_RATIO;
 
@@ -114,7 +115,7 @@ final class RankingReporter {
         PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(nowMs));
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
         pendingPlans.add(encodedPlan);
- hasPlan = true;
+        hasPlan = true;
         hasUrgentPlan |= isUrgent;
         return isUrgent;
     }

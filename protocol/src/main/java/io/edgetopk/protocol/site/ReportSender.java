@@ -48,7 +48,9 @@ final class ReportSender {
         Payload payload = part.result().payload();
         scheduler.addPart(
                 part.source().index,
-                part.sealTick() == null ? -1 : projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
+                part.sealTick() == null
+                        ? -1
+                        : projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
                 part,
                 estimateByteCount(payload),
                 part.result().hasWaitingKeys()

@@ -388,7 +388,8 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.clusterId(),
                 saved.generation(),
                 saved.diverged(),
-                saved.versionEra(), update.delta().applyTo(saved.catalog()),
+                saved.versionEra(),
+                update.delta().applyTo(saved.catalog()),
                 saved.labels(),
                 saved.retainedCountsIds());
         RankingCatalog counted = received.getCountedRankings();

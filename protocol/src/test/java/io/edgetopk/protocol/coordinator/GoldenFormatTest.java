@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.coordinator;
 
-import io.edgetopk.protocol.ranking.CatalogDelta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.FormatVersion;
@@ -44,6 +43,7 @@ import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.MessageCodec;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.MergeSource;
@@ -219,7 +219,8 @@ class GoldenFormatTest {
                 new Message.CountReply(7, 300, 9000, 1, 8000)));
         messages.addAll(List.of(new Message.ConfirmationRequest(3), new Message.Confirmation(3)));
         messages.addAll(List.of(
-                new Message.CatalogUpdate(CatalogDelta.compute(RankingCatalog.INITIAL, catalog), streams, Message.CatalogUpdate.NO_TICK),
+                new Message.CatalogUpdate(
+                        CatalogDelta.compute(RankingCatalog.INITIAL, catalog), streams, Message.CatalogUpdate.NO_TICK),
                 new Message.Bulk(
                         9,
                         5000,

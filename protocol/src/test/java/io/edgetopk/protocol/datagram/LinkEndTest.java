@@ -56,6 +56,37 @@ final class LinkEndTest {
     }
 
     @Test
+    void lossInABurstRepeatsOnlyTheLostFrame() {
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() == 1 ? List.of() : List.of(ONE_WAY_MS);
+        for (int index = 0; index < 4; index++) {
+            link.site.send(new byte[1000], Delivery.ROUTINE);
+        }
+        link.runFor(REPAIR_MS + ONE_WAY_MS);
+
+        assertThat(link.coordinator.receivedFrames).hasSameSizeAs(link.site.sentFrames);
+        assertThat(link.site.streamWrites)
+                .filteredOn(packet -> packet.length > 1000)
+                .hasSize(1);
+    }
+
+    @Test
+    void replyThatWaitsBehindABurstIsNotRequested() {
+        link.coordinator.send(new byte[1], Delivery.ROUTINE);
+        link.runFor(Math.floorMod(ONE_WAY_MS - link.nowMs, LinkPair.TICK_MS));
+        for (int index = 0; index < 4; index++) {
+            link.site.send(new byte[1000], Delivery.ROUTINE);
+        }
+        link.runFor(ONE_WAY_MS + 1);
+        link.coordinator.streamWrites.clear();
+        link.coordinator.send(new byte[1], Delivery.URGENT);
+        link.runFor(ONE_WAY_MS + 100);
+        link.site.send(new byte[1], Delivery.URGENT);
+        link.runFor(2 * ONE_WAY_MS);
+
+        assertThat(link.coordinator.streamWrites).isEmpty();
+    }
+
+    @Test
     void recoversFromAnOutageWithoutWaitingForTcp() {
         link.runFor(1 + ONE_WAY_MS);
         link.site.cutOff();

@@ -9,7 +9,6 @@ import java.util.Optional;
 
 /** One ranking at one site: the snapshots at which its panes start, and its latest cuts. */
 public final class RankingCounter {
-    
 
     private record Pane(long startMs, CountSnapshot countsBefore) {}
 

@@ -108,10 +108,10 @@ public final class Traffic {
     }
 
     int getRetainedCutCount() {
- return spec.retainedCutCount;
-}
+        return spec.retainedCutCount;
+    }
 
- boolean followsSearchThreshold() {
+    boolean followsSearchThreshold() {
         return spec.followsSearchThreshold;
     }
 

@@ -1,6 +1,5 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.VersionEra;
@@ -29,6 +28,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,7 +79,7 @@ final class Session {
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
     private long heardAtMs;
     private Schedule sentSchedule;
- private RankingCatalog sentCatalog;
+    private RankingCatalog sentCatalog;
     private int rateLimit;
     private long toldVersion;
 
@@ -93,7 +93,7 @@ final class Session {
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         sentSchedule = schedule;
- sentCatalog = state.rankings.getCatalog();
+        sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
