@@ -32,7 +32,11 @@ public record CatalogDelta(RankingCatalog changes, List<Integer> entryIds) {
                 catalog.allEntries().stream().map(Entry::id).toList());
     }
 
-    /** @throws MalformedDataException if {@code earlier} lacks an entry that this omits */
+    /**
+     * Returns the whole catalog.
+     *
+     * @throws MalformedDataException if {@code earlier} lacks an entry that this omits
+     */
     public RankingCatalog applyTo(RankingCatalog earlier) {
         Map<Integer, Entry> known = indexEntries(earlier);
         known.putAll(indexEntries(changes));
