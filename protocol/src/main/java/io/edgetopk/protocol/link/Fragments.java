@@ -22,6 +22,8 @@ public final class Fragments {
 
     /** A datagram's frame, without the header of a {@link Fragment}. */
     private static final int ROUTINE_BYTES = 1180;
+    /** Urgent frames of up to this many bytes are all sent twice. Both copies then fit one burst of a 256 kbit/s link. */
+    public static final int MAX_COPIED_BYTES = 2 * ROUTINE_BYTES;
 
     private final Map<Lane, ByteArrayOutputStream> buffers = new EnumMap<>(Lane.class);
 
@@ -39,8 +41,9 @@ public final class Fragments {
         for (int start = 0; start < bytes.length; start += maxLength) {
             int end = Math.min(start + maxLength, bytes.length);
             var fragment = new Fragment(lane, end == bytes.length, Arrays.copyOfRange(bytes, start, end));
-            // A gap reveals the loss of any fragment but the last, so only that one needs a second copy.
-            Delivery fragmentDelivery = delivery == Delivery.URGENT && !fragment.isLast() ? Delivery.ROUTINE : delivery;
+            // A gap reveals the loss of any fragment but the last, so only that one of many gets a second copy.
+            boolean omitsCopy = delivery == Delivery.URGENT && !fragment.isLast() && bytes.length > MAX_COPIED_BYTES;
+            Delivery fragmentDelivery = omitsCopy ? Delivery.ROUTINE : delivery;
             byte[] frame = MessageCodec.encode(fragment);
             output.sends().add(new Output.Send(linkId, frame, linkBytesPerSecond, fragmentDelivery));
         }

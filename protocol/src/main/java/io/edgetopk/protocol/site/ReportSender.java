@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.codec.Payload;
@@ -75,7 +76,11 @@ final class ReportSender {
         boolean hasPacedParts = scheduler.getNextRoutineMs() != Long.MAX_VALUE;
         boolean endsTick = (isTick || isSendingTick) && !hasPacedParts;
         isSendingTick = (isTick || isSendingTick) && hasPacedParts;
-        if ((isTick && groups.isEmpty()) || (endsTick && groups.size() > (isTick ? 1 : 0))) {
+        // A round waits for a reply or an extra cut, and a repair would take a round trip.
+        boolean sendsCopies = !(isTick ? isScheduled : endsTick)
+                && !hasPacedParts
+                && groups.stream().mapToInt(group -> estimateByteCount(group.payload())).sum() <= Fragments.MAX_COPIED_BYTES;
+        if ((isTick && groups.isEmpty()) || (endsTick && !sendsCopies && groups.size() > (isTick ? 1 : 0))) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
         for (int index = 0; index < groups.size(); index++) {
@@ -85,7 +90,7 @@ final class ReportSender {
             // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
             boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
             scheduler.recordRoutineFrame(
-                    link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
+                    link.sendMessage(report, isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
         }
     }
 
