@@ -1,5 +1,6 @@
 package io.edgetopk.protocol;
 
+import io.edgetopk.protocol.message.Message.PlanUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Coverage;
@@ -85,7 +86,9 @@ class PeriodClockTest {
     void delayedFirstScheduleIsNoWrongClock() {
         cluster.disconnect(site);
         closePeriod();
-        cluster.extraDelayMs = (receiver, message) -> message instanceof Resume ? 4000 : 0;
+        // A link keeps its order, so the session's first plans are as late.
+        long firstPlansUntilMs = cluster.getNowMs() + 500;
+        cluster.extraDelayMs = (receiver, message) -> message instanceof Resume || (message instanceof PlanUpdate && cluster.getNowMs() < firstPlansUntilMs) ? 4000 : 0;
         cluster.restart(site);
         for (int elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 100) {
             cluster.runFor(100);

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.coordinator.Answer;
@@ -22,7 +23,7 @@ class StartTest {
     private static final int KEY_COUNT = 100;
     private static final long BATCH_INTERVAL_MS = 100;
     /** The first cut, the report, one round and the commits. */
-    private static final long ONE_ROUND_MS = 500 + 3 * 150 + 150;
+    private static final long ONE_ROUND_MS = 350 + 3 * 150 + 150;
 
     private final TestCluster cluster = new TestCluster(6, new CoordinatorSettings(K, false, 100_000));
     /** By site, when each watermark that no answer has covered yet was reached. */
@@ -84,6 +85,27 @@ class StartTest {
         assertThat(maxDelayMs).isLessThan(1600);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 500, 750})
+    void youngCutsLeaveTimeForARoundUntilTheyAreOnScheduleAgain(int phaseMs) {
+        cluster.runFor(phaseMs);
+        cluster.sent.clear();
+        sendTraffic("default", "", 10_000);
+
+        List<TestCluster.Sent> cuts = cluster.sent.stream()
+                .filter(sent -> sent.site() == cluster.sites.get(0)
+                        && sent.message() instanceof Message.Report report
+                        && report.rankings().stream().anyMatch(part -> part.sealAgeMs() >= 0)
+                        && report.diffs().get(0).length > 4)
+                .toList();
+        for (int index = 2; index < cuts.size(); index++) {
+            assertThat(cuts.get(index).timeMs() - cuts.get(index - 1).timeMs()).isBetween(850L, 1000L);
+        }
+        assertThat(cuts).hasSizeGreaterThan(9);
+        assertThat(((Message.Report) cuts.get(cuts.size() - 1).message()).rankings())
+                .noneMatch(Message.RankingReport::isExtraCut);
+    }
+
     @Test
     void onlyActiveSiteWaitsForNoTickOfTheOthers() {
         for (int phaseMs = 0; phaseMs < 1000; phaseMs += 250) {
@@ -91,7 +113,7 @@ class StartTest {
             createRanking(Map.of());
             cluster.runFor(2000 + phaseMs);
             cluster.sites.get(0).add("a", 3);
-            cluster.runFor(500 + 150 + 400 + 100);
+            cluster.runFor(350 + 150 + 400 + 100);
 
             assertThat(getAnswer("new").ranking()).hasSize(1);
         }

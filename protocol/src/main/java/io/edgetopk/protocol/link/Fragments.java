@@ -50,6 +50,12 @@ public final class Fragments {
         return bytes.length;
     }
 
+    /** Returns about how many bytes a routine message of {@code byteCount} takes on the link, with its second copies. */
+    public static int estimateLinkBytes(int byteCount, Delivery delivery) {
+        int copiedBytes = byteCount <= MAX_COPIED_BYTES ? byteCount : byteCount % ROUTINE_BYTES;
+        return byteCount + (delivery == Delivery.URGENT ? copiedBytes : 0);
+    }
+
     /** Returns the encoded message that {@code fragment} completes. */
     private Optional<byte[]> addFragment(Fragment fragment) {
         ByteArrayOutputStream buffer = buffers.computeIfAbsent(fragment.lane(), lane -> new ByteArrayOutputStream());

@@ -118,7 +118,8 @@ public final class LinkScheduler<T> {
 
     /** Returns the routine parts that the link takes now. If they would occupy it for too long, the largest become bulk. */
     public List<T> takeRoutineParts(long nowMs) {
-        while (routineParts.stream().mapToLong(Waiting::byteCount).sum() > getMaxRoutineBytes()) {
+        // Routine frames are delivered in order, so each datagram of a large part can delay a live ranking by a repair.
+        while (sumRoutineBytes(0) > getMaxRoutineBytes() || sumRoutineBytes(MAX_FRAME_BYTES) > getMaxRoutinePartBytes()) {
             moveToBulkLane(Collections.max(routineParts, Comparator.comparingInt(Waiting::byteCount))
                     .channel());
         }
@@ -217,6 +218,14 @@ public final class LinkScheduler<T> {
     /** Returns how many bytes of routine parts go without pacing. */
     public double getRoutineBytes() {
         return Math.min(bytesPerSecond, Math.max(MAX_FRAME_BYTES, ROUTINE_SECONDS * linkBytesPerSecond));
+    }
+
+    /** Returns the bytes of the waiting routine parts that are larger than {@code minByteCount}. */
+    private long sumRoutineBytes(int minByteCount) {
+        return routineParts.stream()
+                .mapToLong(Waiting::byteCount)
+                .filter(byteCount -> byteCount > minByteCount)
+                .sum();
     }
 
     private double getMaxRoutinePartBytes() {

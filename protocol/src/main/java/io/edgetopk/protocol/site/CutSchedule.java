@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
  *   <tr><td>{@code AWAITING_RECORDS}<td>seals<td>{@code BEFORE_FIRST_CUT} if the log has grown
  *   <tr><td>{@code BEFORE_LAST_CUT}<td>seals<td>seals; {@code BEFORE_FIRST_CUT}
  *   <tr><td>{@code BEFORE_FIRST_CUT}<td>is skipped<td>seals; {@code AWAITING_PLAN}, or {@code REGULAR} if the cut is empty
- *   <tr><td>{@code AWAITING_PLAN}<td>is skipped<td>seals if a tick was skipped; {@code REGULAR}
+ *   <tr><td>{@code AWAITING_PLAN}<td>is skipped<td>after a round's plan, seals; {@code REALIGNING}. Otherwise seals if a tick was skipped; {@code REGULAR}
+ *   <tr><td>{@code REALIGNING}<td>is deferred if it is too soon after the last cut, and otherwise seals; {@code REGULAR}<td>seals
  * </table>
  */
 final class CutSchedule {
@@ -28,7 +29,7 @@ final class CutSchedule {
         NONE,
         /** A cut that the ranking's other sites seal at about the same time. */
         EXTRA,
-        /** The cut of a skipped tick. */
+        /** A cut in place of a skipped tick, or for the reply to the first round. */
         DEFERRED
     }
 
@@ -40,15 +41,19 @@ final class CutSchedule {
         BEFORE_LAST_CUT,
         BEFORE_FIRST_CUT,
         /** A second cut would send other keys, and evict some of those that the leader's first round asks for. */
-        AWAITING_PLAN
+        AWAITING_PLAN,
+        /** Young counts need a round for most cuts, and a cut that followed too soon would replace the last before its proof. */
+        REALIGNING
     }
 
-    static final long FIRST_CUT_DELAY_MS = 500;
+    static final long FIRST_CUT_DELAY_MS = 350;
+    /** A report and a round at 300 ms, with their commits. */
+    private static final long MIN_YOUNG_INTERVAL_MS = 850;
     private static final long POLL_INTERVAL_MS = 50;
     /** A period's last cut is this long before its end. A tick that is up to twice as early serves as that cut. */
     private static final long LAST_CUT_LEAD_MS = 30;
     /** The site's wall clock leads its bound on the leader's by the link's delay. Any further lead is a wrong clock. */
-    private static final long MAX_CLOCK_LEAD_MS = 300;
+    private static final long MAX_CLOCK_LEAD_MS = 200;
 
     private final LongSupplier logWatermark;
     private Phase phase = Phase.REGULAR;
@@ -60,6 +65,8 @@ final class CutSchedule {
 
     private boolean isNewPeriod;
     private boolean hasSkippedTick;
+ private boolean hasRound;
+ private long sealedAtMs;
 
     CutSchedule(LongSupplier logWatermark) {
         this.logWatermark = logWatermark;
@@ -85,7 +92,13 @@ final class CutSchedule {
         if (phase == Phase.BEFORE_FIRST_CUT || phase == Phase.AWAITING_PLAN) {
             hasSkippedTick = true;
             return false;
-        } else if (window instanceof Window.Calendar && isActive && tick.doClocksAgree()) {
+        } else if (phase == Phase.REALIGNING && nowMs < sealedAtMs + MIN_YOUNG_INTERVAL_MS) {
+            deadlineMs = sealedAtMs + MIN_YOUNG_INTERVAL_MS;
+            return false;
+        } else if (phase == Phase.REALIGNING) {
+            setPhase(Phase.REGULAR, Long.MAX_VALUE);
+        }
+        if (window instanceof Window.Calendar && isActive && tick.doClocksAgree()) {
             long leadMs = Math.max(0, Math.min(MAX_CLOCK_LEAD_MS, tick.clockDifferenceMs()));
             long remainingMs = window.getPaneEndMs(tick.epochMs()) - tick.epochMs() - leadMs;
             if (remainingMs <= 2 * LAST_CUT_LEAD_MS) {
@@ -110,13 +123,18 @@ final class CutSchedule {
             }
             case BEFORE_FIRST_CUT -> {
                 hasSkippedTick = false;
+ hasRound = false;
                 setPhase(Phase.AWAITING_PLAN, nowMs + tickMs);
                 return DueCut.EXTRA;
             }
             case AWAITING_PLAN -> {
                 isNewPeriod = false;
-                setPhase(Phase.REGULAR, Long.MAX_VALUE);
-                return hasSkippedTick ? DueCut.DEFERRED : DueCut.NONE;
+                setPhase(hasRound ? Phase.REALIGNING : Phase.REGULAR, Long.MAX_VALUE);
+                return hasSkippedTick || hasRound ? DueCut.DEFERRED : DueCut.NONE;
+            }
+            case REALIGNING -> {
+                deadlineMs = Long.MAX_VALUE;
+                return DueCut.EXTRA;
             }
             default -> {
                 pollLog(nowMs);
@@ -129,6 +147,7 @@ final class CutSchedule {
         isActive = coverage.progress() != sealedProgress;
         sealedProgress = coverage.progress();
         sealedWatermark = coverage.watermark();
+ sealedAtMs = nowMs;
         if (phase == Phase.REGULAR || (phase == Phase.AWAITING_PLAN && coverage.total() == 0)) {
             boolean hasRecords = coverage.watermark() >= coverage.first();
             isNewPeriod = false;
@@ -139,8 +158,9 @@ final class CutSchedule {
     }
 
     /** Call when a plan with new limits has arrived. */
-    void handleLimits(long nowMs) {
+    void handleLimits(boolean isUrgent, long nowMs) {
         if (phase == Phase.AWAITING_PLAN) {
+            hasRound = isUrgent;
             deadlineMs = nowMs;
         }
     }

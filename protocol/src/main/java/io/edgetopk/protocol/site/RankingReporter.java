@@ -112,8 +112,8 @@ final class RankingReporter {
 
     /** Returns true if the plan is urgent. */
     boolean handlePlan(Payload encodedPlan, long nowMs) {
-        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(nowMs));
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
+        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(isUrgent, nowMs));
         pendingPlans.add(encodedPlan);
         hasPlan = true;
         hasUrgentPlan |= isUrgent;

@@ -89,8 +89,8 @@ final class ReportSender {
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
             // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
             boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
-            scheduler.recordRoutineFrame(
-                    link.sendMessage(report, isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
+            Delivery delivery = isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT;
+            scheduler.recordRoutineFrame(Fragments.estimateLinkBytes(link.sendMessage(report, delivery), delivery), nowMs);
         }
     }
 

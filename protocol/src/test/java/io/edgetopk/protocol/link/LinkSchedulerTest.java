@@ -54,8 +54,8 @@ class LinkSchedulerTest {
     }
 
     @Test
-    void largestPartsBecomeBulkIfTheSmallOnesFillTheirShare() {
-        List.of(2200, 200, 2100, 2000, 300).forEach(byteCount -> addPart(byteCount, byteCount));
+    void largePartsBecomeBulkBeyondOneBurst() {
+        List.of(2200, 200, 2000, 300).forEach(byteCount -> addPart(byteCount, byteCount));
         assertThat(scheduler.takeRoutineParts(0)).containsExactly(200, 300);
         assertThat(sendBulk(0)).containsExactly(2200);
     }

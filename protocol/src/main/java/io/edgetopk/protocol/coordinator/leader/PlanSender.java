@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
@@ -97,12 +98,9 @@ final class PlanSender {
 
     private void sendRoutineFrame(List<Part> parts, long nowMs, Output output) {
         boolean isUrgent = parts.stream().anyMatch(part -> PlanCodec.isUrgent(part.plan()));
-        scheduler.recordRoutineFrame(
-                link.send(
-                        createUpdate(parts, Lane.ROUTINE, nowMs),
-                        isUrgent ? Delivery.URGENT : Delivery.ROUTINE,
-                        output),
-                nowMs);
+        Delivery delivery = isUrgent ? Delivery.URGENT : Delivery.ROUTINE;
+        int byteCount = link.send(createUpdate(parts, Lane.ROUTINE, nowMs), delivery, output);
+        scheduler.recordRoutineFrame(Fragments.estimateLinkBytes(byteCount, delivery), nowMs);
     }
 
     private PlanUpdate createUpdate(List<Part> parts, Lane lane, long nowMs) {
