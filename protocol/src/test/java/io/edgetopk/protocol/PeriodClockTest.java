@@ -1,12 +1,12 @@
 package io.edgetopk.protocol;
 
-import io.edgetopk.protocol.message.Message.PlanUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
@@ -88,7 +88,10 @@ class PeriodClockTest {
         closePeriod();
         // A link keeps its order, so the session's first plans are as late.
         long firstPlansUntilMs = cluster.getNowMs() + 500;
-        cluster.extraDelayMs = (receiver, message) -> message instanceof Resume || (message instanceof PlanUpdate && cluster.getNowMs() < firstPlansUntilMs) ? 4000 : 0;
+        cluster.extraDelayMs = (receiver, message) ->
+                message instanceof Resume || (message instanceof PlanUpdate && cluster.getNowMs() < firstPlansUntilMs)
+                        ? 4000
+                        : 0;
         cluster.restart(site);
         for (int elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 100) {
             cluster.runFor(100);

@@ -1,6 +1,5 @@
 package io.edgetopk.protocol;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.coordinator.Answer;
@@ -10,6 +9,7 @@ import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.time.ZoneOffset;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;

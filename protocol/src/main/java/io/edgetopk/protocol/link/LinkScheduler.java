@@ -119,7 +119,8 @@ public final class LinkScheduler<T> {
     /** Returns the routine parts that the link takes now. If they would occupy it for too long, the largest become bulk. */
     public List<T> takeRoutineParts(long nowMs) {
         // Routine frames are delivered in order, so each datagram of a large part can delay a live ranking by a repair.
-        while (sumRoutineBytes(0) > getMaxRoutineBytes() || sumRoutineBytes(MAX_FRAME_BYTES) > getMaxRoutinePartBytes()) {
+        while (sumRoutineBytes(0) > getMaxRoutineBytes()
+                || sumRoutineBytes(MAX_FRAME_BYTES) > getMaxRoutinePartBytes()) {
             moveToBulkLane(Collections.max(routineParts, Comparator.comparingInt(Waiting::byteCount))
                     .channel());
         }

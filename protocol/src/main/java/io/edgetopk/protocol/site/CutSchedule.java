@@ -49,6 +49,7 @@ final class CutSchedule {
     static final long FIRST_CUT_DELAY_MS = 350;
     /** A report and a round at 300 ms, with their commits. */
     private static final long MIN_YOUNG_INTERVAL_MS = 850;
+
     private static final long POLL_INTERVAL_MS = 50;
     /** A period's last cut is this long before its end. A tick that is up to twice as early serves as that cut. */
     private static final long LAST_CUT_LEAD_MS = 30;
@@ -65,8 +66,8 @@ final class CutSchedule {
 
     private boolean isNewPeriod;
     private boolean hasSkippedTick;
- private boolean hasRound;
- private long sealedAtMs;
+    private boolean hasRound;
+    private long sealedAtMs;
 
     CutSchedule(LongSupplier logWatermark) {
         this.logWatermark = logWatermark;
@@ -123,7 +124,7 @@ final class CutSchedule {
             }
             case BEFORE_FIRST_CUT -> {
                 hasSkippedTick = false;
- hasRound = false;
+                hasRound = false;
                 setPhase(Phase.AWAITING_PLAN, nowMs + tickMs);
                 return DueCut.EXTRA;
             }
@@ -147,7 +148,7 @@ final class CutSchedule {
         isActive = coverage.progress() != sealedProgress;
         sealedProgress = coverage.progress();
         sealedWatermark = coverage.watermark();
- sealedAtMs = nowMs;
+        sealedAtMs = nowMs;
         if (phase == Phase.REGULAR || (phase == Phase.AWAITING_PLAN && coverage.total() == 0)) {
             boolean hasRecords = coverage.watermark() >= coverage.first();
             isNewPeriod = false;

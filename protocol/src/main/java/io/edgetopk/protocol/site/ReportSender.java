@@ -1,11 +1,11 @@
 package io.edgetopk.protocol.site;
 
-import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.LinkScheduler;
@@ -79,7 +79,10 @@ final class ReportSender {
         // A round waits for a reply or an extra cut, and a repair would take a round trip.
         boolean sendsCopies = !(isTick ? isScheduled : endsTick)
                 && !hasPacedParts
-                && groups.stream().mapToInt(group -> estimateByteCount(group.payload())).sum() <= Fragments.MAX_COPIED_BYTES;
+                && groups.stream()
+                                .mapToInt(group -> estimateByteCount(group.payload()))
+                                .sum()
+                        <= Fragments.MAX_COPIED_BYTES;
         if ((isTick && groups.isEmpty()) || (endsTick && !sendsCopies && groups.size() > (isTick ? 1 : 0))) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
@@ -90,7 +93,8 @@ final class ReportSender {
             // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
             boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
             Delivery delivery = isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT;
-            scheduler.recordRoutineFrame(Fragments.estimateLinkBytes(link.sendMessage(report, delivery), delivery), nowMs);
+            scheduler.recordRoutineFrame(
+                    Fragments.estimateLinkBytes(link.sendMessage(report, delivery), delivery), nowMs);
         }
     }
 

@@ -1,12 +1,12 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.LinkScheduler;
