@@ -400,11 +400,11 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.generation(),
                 saved.diverged(),
                 saved.versionEra(),
-                update.catalog(),
+                update.delta().applyTo(saved.catalog()),
                 saved.labels(),
                 saved.retainedCountsIds());
         RankingCatalog counted = received.getReportedRankings();
-        if (saved.catalog().isNewerThan(update.catalog())
+        if (saved.catalog().isNewerThan(received.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
             sendHellos(List.of(linkId), output);

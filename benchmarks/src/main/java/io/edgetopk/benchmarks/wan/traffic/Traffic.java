@@ -124,6 +124,10 @@ public final class Traffic {
         return MIN_TAIL_SHARE_TIMES_K / spec.k;
     }
 
+    int getRetainedCutCount() {
+        return spec.retainedCutCount;
+    }
+
     boolean followsSearchThreshold() {
         return spec.followsSearchThreshold;
     }
