@@ -37,6 +37,7 @@ These five were compared by arithmetic, not built.
 | `-XX:+UseTransparentHugePages` | 186 to 181 ns, within the noise. Not adopted |
 | No new sums after a keepalive that changes no bound | Not timed alone. At a start of 400 sites and 100 rankings the sums were 45% of the leader's samples, and 3.2 times the decoding |
 | Key numbers by id, and rows as columns of whole bytes, in a snapshot | 1.9 million entries: 367 to 123 ms to encode, and 863 to 404 ms to restore, in runs minutes apart; 34 to 43 MB |
+| Columns written straight into one reused chunk | 21 to 15 bytes an entry, with a snapshot every 15 s; 409 to 319 ms to encode |
 
 *Wrong guess:* that allocation was most of the time. The collector was 15% of it. The rest is arithmetic with long dependency chains, mispredicted
 branches, and two passes that wait for memory. What remains, of about 115 ns when the machine is quietest:
@@ -79,6 +80,8 @@ Peak resident memory of a replay of 2,000 sites, with 4.2 million entries after 
 
 *Wrong guess:* that late marking saves memory. G1 resizes the heap by its use at the end of marking, garbage included, so with 75 and 30 each cycle grew it by a sixth.
 The options are now 55, 25 and 45. The smaller heap has up to three times as much time in pauses: 30 against 10 ms a second.
+
+With locators, that start peaks at 4,477 entries a site, against 1,970 later. The heap is sized by the peak, and G1 hardly shrinks it.
 
 What the collector still copies is the columns of keys and ids, which 38% of the reports replace. To recycle those too, the id would move into the row, and the coordinator's
 certificates would find their keys in the `KeyTable`. A snapshot would then have to capture that table.

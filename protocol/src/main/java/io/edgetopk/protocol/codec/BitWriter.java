@@ -3,6 +3,7 @@ package io.edgetopk.protocol.codec;
 import io.edgetopk.protocol.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -112,6 +113,15 @@ public final class BitWriter {
         bitCount = (long) (offset + bytes.length) * Byte.SIZE;
     }
 
+    /** Like {@link #writeBytes}, for {@code length} bytes that the caller writes into the result, which has room for one more word of zeros. */
+    ByteBuffer appendBytes(int length) {
+        writeUnsigned(length, 5);
+        reserve(length + Long.BYTES);
+        int offset = getByteCount();
+        bitCount = (long) (offset + length) * Byte.SIZE;
+        return ByteBuffer.wrap(buffer).position(offset);
+    }
+
     public void writeString(String text) {
         writeBytes(text.getBytes(StandardCharsets.UTF_8));
     }
@@ -144,6 +154,15 @@ public final class BitWriter {
 
     public int getByteCount() {
         return Math.toIntExact((bitCount + 7) >>> 3);
+    }
+
+    /** Returns the bytes so far, and starts again with the same buffer. */
+    public byte[] takeBytes() {
+        byte[] bytes = toByteArray();
+        Arrays.fill(buffer, 0, bytes.length, (byte) 0);
+        bitCount = 0;
+        accountedBitCount = 0;
+        return bytes;
     }
 
     public byte[] toByteArray() {

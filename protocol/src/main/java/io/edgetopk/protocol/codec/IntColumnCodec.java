@@ -4,6 +4,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -31,11 +32,13 @@ public final class IntColumnCodec {
         writer.writeSigned(min, 0);
         writer.writeUnsigned(width);
         if (width > 0) {
-            byte[] bytes = new byte[width * values.length + Integer.BYTES];
-            for (int index = 0; index < values.length; index++) {
-                INTS.set(bytes, width * index, values[index] - min);
+            ByteBuffer target = writer.appendBytes(width * values.length);
+            byte[] bytes = target.array();
+            for (int index = 0, offset = target.arrayOffset() + target.position();
+                    index < values.length;
+                    index++, offset += width) {
+                INTS.set(bytes, offset, values[index] - min);
             }
-            writer.writeBytes(Arrays.copyOf(bytes, width * values.length));
         }
     }
 

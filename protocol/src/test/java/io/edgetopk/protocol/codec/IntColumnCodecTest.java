@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,21 @@ class IntColumnCodecTest {
 
         assertThat(decoded).isEqualTo(values);
         assertThat(writer.getByteCount() / values.length).isEqualTo(expectedWidth);
+    }
+
+    @Test
+    void reusedWriterGivesTheSameBytes() {
+        BitWriter writer = new BitWriter();
+        IntColumnCodec.writeColumn(writer, new int[] {-1, Integer.MAX_VALUE, -1, 0});
+        var unused = writer.takeBytes();
+        BitWriter fresh = new BitWriter();
+
+        for (BitWriter each : List.of(writer, fresh)) {
+            IntColumnCodec.writeColumn(each, new int[] {1, 2, 3});
+            each.writeUnsigned(1L << 40);
+        }
+
+        assertThat(writer.takeBytes()).isEqualTo(fresh.toByteArray());
     }
 
     @Test

@@ -116,18 +116,17 @@ final class RankingSnapshotCodec {
     /** Splits a bit stream into chunks, at byte boundaries. */
     private static final class ChunkWriter {
         private final Consumer<byte[]> sink;
-        private BitWriter writer;
+        private final BitWriter writer;
 
         ChunkWriter(BitWriter writer, Consumer<byte[]> sink) {
             this.sink = sink;
             this.writer = writer;
         }
 
-        /** Returns the writer for the next value. Earlier results must no longer be used. */
+        /** Returns the writer for the next value. */
         BitWriter getWriter() {
             if (writer.getByteCount() > CHUNK_BYTES && writer.getPaddingWidth() == 0) {
-                sink.accept(writer.toByteArray());
-                writer = new BitWriter();
+                sink.accept(writer.takeBytes());
             }
             return writer;
         }
