@@ -18,6 +18,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "coordinator", description = "Run one coordinator replica: prove the ranking and serve it.")
 final class CoordinatorCommand implements Callable<Integer> {
+    private static final int MEMORY_UNITS =
+            CoordinatorSettings.computeMemoryUnits(Runtime.getRuntime().maxMemory());
+
     @Mixin
     private NodeOptions node;
 
@@ -57,9 +60,8 @@ final class CoordinatorCommand implements Callable<Integer> {
             names = "--max-tracked-entries",
             paramLabel = "N",
             description = "Limit on the (site, key) entries of all rankings together; a ranking that needs more than"
-                    + " its share is blocked. Default: one for each 128 bytes of the heap, up to 48 million.")
-    private int maxTrackedEntries =
-            CoordinatorSettings.computeDefaultEntryLimit(Runtime.getRuntime().maxMemory());
+                    + " its share is blocked. Default: one for each 160 bytes of the heap.")
+    private int maxTrackedEntries = MEMORY_UNITS;
 
     @Option(
             names = "--election-timeout",
@@ -94,7 +96,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                 raftListenAddress == null ? null : Addresses.parse(raftListenAddress),
                 (int) Math.min(electionTimeout.toMillis(), Integer.MAX_VALUE),
                 historyRetention,
-                new CoordinatorSettings(k, exactCounts, maxTrackedEntries));
+                new CoordinatorSettings(k, exactCounts, maxTrackedEntries, MEMORY_UNITS));
         CoordinatorServer.start(settings).awaitFailure();
         return 0;
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.WanCounters;
 import io.edgetopk.coordinator.admin.AdminApi;
+import io.edgetopk.coordinator.admin.RankingAdmission;
 import io.edgetopk.coordinator.admin.RevisionApi;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodDriver;
@@ -175,7 +176,12 @@ public final class CoordinatorServer implements Closeable {
                         AccessScope.READ,
                         request -> Response.ofJson(200, Json.toBytes(status.getStatus())))
                 .addMonitoringRoutes(metrics, status::getNotReadyReason);
-        new AdminApi(replica, recentStates::getLatest, driver::awaitAdoption).addRoutes(router);
+        new AdminApi(
+                        replica,
+                        recentStates::getLatest,
+                        driver::awaitAdoption,
+                        new RankingAdmission(driver::readCapacity))
+                .addRoutes(router);
         new RevisionApi(replica, driver).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.coordinator.admin.AdminApi;
+import io.edgetopk.coordinator.admin.RankingAdmission;
 import io.edgetopk.coordinator.admin.RankingChangeQueue;
 import io.edgetopk.coordinator.admin.RankingChanges;
 import io.edgetopk.coordinator.replication.Futures;
+import io.edgetopk.protocol.coordinator.RankingCapacity;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
@@ -28,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -70,6 +73,35 @@ class AdminApiTest {
             cluster.sendCommand("c1", "PUT", path, "{\"window\":\"day\",\"exact_counts\":false}");
             assertThat(cluster.sendGet("c1", "/v1/rankings").body())
                     .contains("\"k\":50,\"exact_counts\":false", "\"grace\":\"30m\"");
+        }
+    }
+
+    /** The site's link carries 32,000 ranks. */
+    @Test
+    void refusesTheConcurrentCreationsThatDoNotFit(@TempDir Path directory) throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1")) {
+            cluster.sendPost("c1", "/v1/admin/init", "");
+            cluster.connectSite("s1").addEvents("/a", 1);
+            cluster.awaitAnswer("c1", "/v1/topk", answer -> !answer.ranking().isEmpty());
+
+            List<HttpResponse<String>> responses = IntStream.range(0, 5)
+                    .mapToObj(number -> TestCoordinators.HTTP.sendAsync(
+                            cluster.createRequest("c1", "/v1/admin/rankings/r" + number, TestCoordinators.ADMIN_TOKEN)
+                                    .PUT(HttpRequest.BodyPublishers.ofString("{\"k\":10000}"))
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofString()))
+                    .toList()
+                    .stream()
+                    .map(CompletableFuture::join)
+                    .toList();
+
+            assertThat(responses)
+                    .extracting(HttpResponse::statusCode)
+                    .containsExactlyInAnyOrder(200, 200, 200, 409, 409);
+            assertThat(responses)
+                    .filteredOn(response -> response.statusCode() == 409)
+                    .allMatch(response -> response.body().contains("does not fit the link of site s1"));
+            assertThat(cluster.getState("c1").rankings()).hasSize(4);
         }
     }
 
@@ -242,7 +274,9 @@ class AdminApiTest {
             StateSequence states,
             BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption)
             throws IOException {
-        new AdminApi(cluster.getReplica("c1"), () -> states.current, adoption).addRoutes(router);
+        var capacity = CompletableFuture.completedFuture(new RankingCapacity(Map.of(), List.of(), 1, Map.of()));
+        new AdminApi(cluster.getReplica("c1"), () -> states.current, adoption, new RankingAdmission(() -> capacity))
+                .addRoutes(router);
         var settings = HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"));
         return HttpServer.start(loops, settings, router, new Metrics()).getAddress();
     }

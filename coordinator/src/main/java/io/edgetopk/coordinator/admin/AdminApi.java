@@ -57,16 +57,19 @@ public final class AdminApi {
     private final RaftReplica replica;
     private final Supplier<AppliedState> appliedState;
     private final BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption;
+    private final RankingAdmission admission;
     private final RankingChangeQueue rankingChanges = new RankingChangeQueue();
 
     /** {@code adoption} is {@link CoordinatorProtocolDriver#awaitAdoption}. */
     public AdminApi(
             RaftReplica replica,
             Supplier<AppliedState> appliedState,
-            BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption) {
+            BiFunction<String, Runnable, CompletableFuture<Boolean>> adoption,
+            RankingAdmission admission) {
         this.replica = replica;
         this.appliedState = appliedState;
         this.adoption = adoption;
+        this.admission = admission;
     }
 
     public void addRoutes(Router router) {
@@ -131,8 +134,9 @@ public final class AdminApi {
         Map<String, Object> fields = parseFields(request);
         RankingDefinition requested = parseDefinition(fields);
         // The wait for an unreachable site loads no link, so the adoption by the others releases the slot.
-        return rankingChanges.submitChange(releaseSlot ->
-                defineRanking(request, name, requested, OmittedSettings.fromFields(fields), releaseSlot));
+        return rankingChanges.submitChange(
+                releaseSlot -> defineRanking(request, name, requested, OmittedSettings.fromFields(fields), releaseSlot)
+                        .whenComplete((response, error) -> admission.finishChange(name)));
     }
 
     private CompletableFuture<Response> defineRanking(
@@ -157,8 +161,10 @@ public final class AdminApi {
     private CompletableFuture<CommitResult> submitDefinition(
             String name, RankingDefinition requested, OmittedSettings omitted, Precondition precondition) {
         RankingChanges.checkChange(RankingRouter.checkNotWithheld(appliedState.get()), name, requested, omitted);
-        return replica.submitCommand(
-                Commands.addPrecondition(Commands.putRanking(name, requested, omitted), precondition));
+        return admission
+                .admitChange(name, requested, omitted)
+                .thenCompose(ignored -> replica.submitCommand(
+                        Commands.addPrecondition(Commands.putRanking(name, requested, omitted), precondition)));
     }
 
     /** The command is committed, so an election or one slow commit must not make its outcome unknown. */

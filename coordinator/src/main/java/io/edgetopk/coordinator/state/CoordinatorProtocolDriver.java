@@ -11,6 +11,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.RankingCapacity;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
@@ -116,6 +117,10 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     public int getLinkCount() {
         return links.size();
+    }
+
+    public CompletableFuture<RankingCapacity> readCapacity() {
+        return CompletableFuture.supplyAsync(protocol::getCapacity, thread);
     }
 
     @Override

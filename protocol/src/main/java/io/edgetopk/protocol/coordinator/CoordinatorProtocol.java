@@ -260,6 +260,17 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return state.sites.describeAll();
     }
 
+    public RankingCapacity getCapacity() {
+        return new RankingCapacity(
+                getCatalog().listRankings().stream()
+                        .collect(Collectors.toMap(RankingCatalog.Entry::name, state.rankings::getDefinition)),
+                getSites(),
+                state.rankings.getMaxTrackedEntries(),
+                links.values().stream()
+                        .collect(Collectors.toMap(
+                                SiteLink::siteId, link -> link.hello().linkBytesPerSecond(), (older, newer) -> newer)));
+    }
+
     /** For tests: see {@link ReplicatedState#checkInvariants}. */
     public void checkInvariants() {
         state.checkInvariants();

@@ -146,10 +146,15 @@ public final class CommandCodec {
         writer.writeUnsigned(settings.k());
         writer.writeBoolean(settings.exactCounts());
         writer.writeUnsigned(settings.maxTrackedEntries());
+        writer.writeUnsigned(settings.memoryUnits());
     }
 
     public static CoordinatorSettings readSettings(BitReader reader) {
-        return new CoordinatorSettings(reader.readInt("k"), reader.readBoolean(), reader.readInt("maxTrackedEntries"));
+        return new CoordinatorSettings(
+                reader.readInt("k"),
+                reader.readBoolean(),
+                reader.readInt("maxTrackedEntries"),
+                reader.readInt("memoryUnits"));
     }
 
     private static void writeUpdate(BitWriter writer, Update update, CertifyCodec certifyCodec) {

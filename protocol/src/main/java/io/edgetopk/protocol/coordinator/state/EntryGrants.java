@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.certificate.Limits;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -12,14 +13,34 @@ import java.util.stream.IntStream;
 final class EntryGrants {
     private EntryGrants() {}
 
-    /** Returns a share for each of {@code rankings}. Only those at {@code dueIndexes} may take it. */
-    static int[] grantShares(int limit, List<RankingState> rankings, long[] demands, int[] dueIndexes) {
+    /**
+     * Returns a share for each of {@code rankings}, oldest first. Only those at {@code dueIndexes} may take it.
+     *
+     * @param ks the k of each
+     */
+    static int[] grantShares(int limit, int memoryUnits, List<RankingState> rankings, int[] ks, int[] dueIndexes) {
+        long[] demands = new long[ks.length];
+        long[] reserves = new long[ks.length];
+        Arrays.setAll(demands, index -> rankings.get(index).computeEntryDemand(ks[index]));
+        Arrays.setAll(
+                reserves,
+                index -> EntryShares.computeReserve(
+                        ks[index], rankings.get(index).countSharingSites()));
         int divisibleUnits = findLargestValue(
                 0,
                 limit,
-                units -> sumReservedUnits(rankings, EntryShares.divideLimit(units, demands), /* haveShrunk= */ true)
+                units -> sumReservedUnits(
+                                rankings, EntryShares.divideLimit(units, demands, reserves), /* haveShrunk= */ true)
                         <= limit);
-        int[] fairShares = EntryShares.divideLimit(divisibleUnits, demands);
+        int[] fairShares = EntryShares.divideLimit(divisibleUnits, demands, reserves);
+        int[] memoryShares = EntryShares.divideMemory(
+                memoryUnits,
+                demands,
+                reserves,
+                rankings.stream()
+                        .mapToDouble(RankingState::computeUnitsPerEntry)
+                        .toArray());
+        Arrays.setAll(fairShares, index -> Math.min(fairShares[index], memoryShares[index]));
         int[] shares = rankings.stream().mapToInt(ranking -> ranking.entryShare).toArray();
         // A ranking without reachable sites is not due until one returns, and its share falls then.
         IntStream lostIndexes = IntStream.range(0, shares.length)

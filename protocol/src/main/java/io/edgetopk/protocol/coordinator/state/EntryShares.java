@@ -2,10 +2,11 @@ package io.edgetopk.protocol.coordinator.state;
 
 import io.edgetopk.protocol.certificate.Limits;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Divides the cluster's limit on entries among the rankings, by max-min fairness. A ranking keeps the capacity to double, and
- * those that need more than is left get equal shares.
+ * those that need more than is left get equal shares. None gets less than its reserve, unless older ones need that for theirs.
  */
 public final class EntryShares {
     /** A share has this many significant bits, so that it changes rarely: each change can cost a plan at every site. */
@@ -16,9 +17,61 @@ public final class EntryShares {
 
     private EntryShares() {}
 
+    /** Returns the entries that a ranking keeps whatever the others need. */
+    public static long computeReserve(int k, int siteCount) {
+        return (long) siteCount * MIN_UNITS_PER_RANK * k;
+    }
+
     /** Returns the capacity that a ranking should have, in entries, if its largest certificate takes {@code maxSiteUnits}. */
     static long computeDemand(int k, int siteCount, int maxSiteUnits) {
-        return (long) siteCount * Math.max(MIN_UNITS_PER_RANK * k, 2 * (maxSiteUnits + Limits.MAX_KEY_UNITS));
+        return Math.max(computeReserve(k, siteCount), 2L * siteCount * (maxSiteUnits + Limits.MAX_KEY_UNITS));
+    }
+
+    /** Like {@link #divideLimit(int, long[])}, with at least each of {@code reserves} that fits beside the earlier ones. */
+    static int[] divideLimit(int limit, long[] demands, long[] reserves) {
+        int[] minShares = new int[demands.length];
+        for (int index = 0, unreserved = limit; index < demands.length; index++) {
+            minShares[index] = reserves[index] <= unreserved ? (int) reserves[index] : 0;
+            unreserved -= minShares[index];
+        }
+        int[] shares = minShares.clone();
+        int[] openIndexes = IntStream.range(0, demands.length).toArray();
+        // Each pass fixes the shares that would be below their reserves, and divides the rest among the others.
+        for (int remaining = limit; openIndexes.length > 0; ) {
+            int[] divided = divideLimit(
+                    remaining,
+                    IntStream.of(openIndexes).mapToLong(index -> demands[index]).toArray());
+            for (int position = 0; position < divided.length; position++) {
+                shares[openIndexes[position]] = divided[position];
+            }
+            int[] shortIndexes = IntStream.of(openIndexes)
+                    .filter(index -> shares[index] < minShares[index])
+                    .toArray();
+            if (shortIndexes.length == 0) {
+                break;
+            }
+            openIndexes = IntStream.of(openIndexes)
+                    .filter(index -> shares[index] >= minShares[index])
+                    .toArray();
+            for (int index : shortIndexes) {
+                shares[index] = minShares[index];
+                remaining -= minShares[index];
+            }
+        }
+        return shares;
+    }
+
+    /**
+     * Returns the entries of each ranking that fit {@code memoryUnits}.
+     *
+     * @param unitsPerEntry what an entry of each ranking takes with its part of the keys
+     */
+    static int[] divideMemory(int memoryUnits, long[] demands, long[] reserves, double[] unitsPerEntry) {
+        long[] unitDemands = new long[demands.length];
+        Arrays.setAll(unitDemands, index -> (long) (demands[index] * unitsPerEntry[index]));
+        int[] shares = divideLimit(memoryUnits, unitDemands, reserves);
+        Arrays.setAll(shares, index -> (int) (shares[index] / unitsPerEntry[index]));
+        return shares;
     }
 
     /** Returns a share for each demand. They sum to at most {@code limit}, and none is rounded below an equal part of it. */

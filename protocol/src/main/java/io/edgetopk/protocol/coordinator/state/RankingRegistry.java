@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated catalog, and the state of each of its rankings. The non-private fields are what a snapshot stores. */
 public final class RankingRegistry {
-    /** The dormant keys may take the limit on entries divided by this, in addition to the entries. */
+    /** The dormant keys may take the limit on distinct keys divided by this, in addition to the entries. */
     private static final int DORMANT_LIMIT_DIVISOR = 2;
 
-    /** The sites' single offsets of dormant keys take 4 bytes each. This many are kept for each entry of the limit. */
+    /** The sites' single offsets of dormant keys take 4 bytes each. This many are kept for each distinct key of the limit. */
     private static final int SITE_OFFSETS_PER_ENTRY = 2;
 
     RankingCatalog catalog = RankingCatalog.INITIAL;
@@ -55,6 +55,10 @@ public final class RankingRegistry {
         return catalog;
     }
 
+    public int getMaxTrackedEntries() {
+        return options.maxTrackedEntries();
+    }
+
     public Collection<RankingState> getAll() {
         return states.values();
     }
@@ -86,14 +90,11 @@ public final class RankingRegistry {
     /** Divides the limit on entries anew. Only {@code dueEntries}, which are about to be verified, take their new shares. */
     void updateShares(List<RankingCatalog.Entry> dueEntries) {
         List<RankingCatalog.Entry> entries = catalog.entries();
-        long[] demands = entries.stream()
-                .mapToLong(entry ->
-                        get(entry.id()).computeEntryDemand(getDefinition(entry).k()))
-                .toArray();
         int[] shares = EntryGrants.grantShares(
                 getEffectiveLimit(),
+                options.memoryUnits(),
                 List.copyOf(getAll()),
-                demands,
+                entries.stream().mapToInt(entry -> getDefinition(entry).k()).toArray(),
                 dueEntries.stream().mapToInt(entries::indexOf).sorted().toArray());
         long dormantRankingCount = getAll().stream()
                 .filter(ranking -> ranking.dormantKeys.getKeyCount() > 0)
@@ -102,7 +103,7 @@ public final class RankingRegistry {
             RankingState ranking = get(entry.id());
             ranking.entryShare = shares[entries.indexOf(entry)];
             ranking.dormantKeys.trimSiteOffsets(
-                    (long) SITE_OFFSETS_PER_ENTRY * options.maxTrackedEntries() / Math.max(1, dormantRankingCount));
+                    (long) SITE_OFFSETS_PER_ENTRY * options.getMaxDistinctKeys() / Math.max(1, dormantRankingCount));
         }
     }
 
@@ -111,7 +112,7 @@ public final class RankingRegistry {
         return getAll().stream()
                         .mapToLong(ranking -> ranking.dormantKeys.getCapacityUnits())
                         .sum()
-                < options.maxTrackedEntries() / DORMANT_LIMIT_DIVISOR - reservedUnits;
+                < options.getMaxDistinctKeys() / DORMANT_LIMIT_DIVISOR - reservedUnits;
     }
 
     public long getEntryCount() {

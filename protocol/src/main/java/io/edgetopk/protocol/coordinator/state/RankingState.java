@@ -268,6 +268,13 @@ public final class RankingState {
         return EntryShares.computeDemand(k, countSharingSites(), getTable().findMaxHeldUnits());
     }
 
+    /** Returns the memory of an entry with its part of the keys. It has steps of a quarter, because a change can cost a plan at every site. */
+    double computeUnitsPerEntry() {
+        long keyUnits =
+                CoordinatorSettings.UNITS_PER_KEY * getVerifier().getKeyTable().getCapacityUnits();
+        return 1 + Math.floor(4.0 * keyUnits / Math.max(1, capacityUnits)) / 4;
+    }
+
     /** Returns the length of one reachable site's watch list at the last verification. */
     public int getWatchedKeyCount() {
         return watchedKeyCount;

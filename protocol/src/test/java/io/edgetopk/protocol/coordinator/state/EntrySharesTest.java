@@ -39,6 +39,40 @@ class EntrySharesTest {
     }
 
     @Test
+    void largeRankingKeepsItsReserveBesideFloodedOnes() {
+        assertThat(EntryShares.divideLimit(8048, new long[] {9000, 6000, 9000}, new long[] {600, 6000, 600}))
+                .containsExactly(1024, 6000, 1024);
+    }
+
+    @Test
+    void olderRankingsKeepTheirReservesIfNotAllFit() {
+        long[] reserves = {600, 600, 600};
+
+        assertThat(EntryShares.divideLimit(1300, reserves, reserves)).containsExactly(600, 600, 100);
+    }
+
+    @Test
+    void sharesWithReservesNeverExceedTheLimit() {
+        Random random = new Random(1);
+        for (int attempt = 0; attempt < 2000; attempt++) {
+            int limit = 1 + random.nextInt(100_000);
+            long[] reserves = random.longs(1 + random.nextInt(64), 0, 1 + random.nextInt(10_000))
+                    .toArray();
+            long[] demands = Arrays.stream(reserves)
+                    .map(reserve -> reserve + random.nextInt(5000))
+                    .toArray();
+            int[] shares = EntryShares.divideLimit(limit, demands, reserves);
+
+            assertThat(Arrays.stream(shares).sum()).isLessThanOrEqualTo(limit);
+            long reserveSum = 0;
+            for (int index = 0; index < shares.length; index++) {
+                reserveSum += reserves[index];
+                assertThat((long) shares[index]).isGreaterThanOrEqualTo(reserveSum <= limit ? reserves[index] : 0);
+            }
+        }
+    }
+
+    @Test
     void equalSharesAreNotRounded() {
         assertThat(EntryShares.divideLimit(111, new long[] {500, 500, 500, 500}))
                 .containsOnly(27);
