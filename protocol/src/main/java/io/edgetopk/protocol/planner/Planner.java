@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
     /** What the planner is doing. */
     private enum State {
+        /** The counts are a few ticks old at most, and {@link YoungPlanner} chooses the targets. */
+        YOUNG,
         /** The order is proved. A plan for any reason but the first takes effect in the next tick. */
         MONITORING,
         /** A key that no site tracks could be ranked, or no site is reachable. Only the limits and the prefix are planned. */
@@ -54,6 +57,9 @@ public final class Planner {
 
     /** Reports within this time of a forecast are late ones of its tick. They need no new one unless they end the proof. */
     private static final long LATE_REPORT_INTERVAL_MS = 500;
+
+    /** Slack is divided anew for another ranking's message once it has lasted this part of its horizon. Among many rankings some has one in every tick. */
+    private static final double MIN_REFRESH_AGE = 0.3;
 
     /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
     private static final double MAX_PAYBACK_TICKS = 100;
@@ -77,6 +83,7 @@ public final class Planner {
      */
     public record Decision(Targets targets, boolean urgent, Set<Key> unprovedKeys) {}
 
+    private final YoungPlanner youngPlanner = new YoungPlanner();
     private final TrendTracker trendTracker = new TrendTracker();
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
@@ -98,11 +105,26 @@ public final class Planner {
     private List<PlannerInput.Counts> previousCounts = List.of();
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
+    private long refreshAtMs = Long.MIN_VALUE;
 
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;
         expiries.update(input);
+        WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Limits limits = borderPolicy.chooseLimits(input, targets.limits());
+        Optional<Targets> youngTargets = youngPlanner.chooseTargets(input, targets, limits);
+        if (youngTargets.isPresent()) {
+            state = State.YOUNG;
+            targets = youngTargets.get();
+            watchListFull = false;
+            return new Decision(targets, !input.reachableResult().isProved(), Set.of());
+        } else if (state == State.YOUNG && input.reachableResult().isProved()) {
+            targets = Targets.NONE; // An allocation prefers the current rules, and these have no slack to keep.
+        }
+        return updateFromTrends(input, limits);
+    }
+
+    private Decision updateFromTrends(PlannerInput input, Limits limits) {
         boolean isSameTick = input.nowMs() - LATE_REPORT_INTERVAL_MS < updatedAtMs;
         if (isSameTick && input.isProved() && state == State.MONITORING && limits.equals(targets.limits())) {
             return new Decision(targets, false, Set.of());
@@ -110,7 +132,6 @@ public final class Planner {
         updatedAtMs = input.nowMs();
         boolean isAtRest = input.getReachableCounts().equals(previousCounts);
         previousCounts = input.getReachableCounts();
-        WireAccounting.getListener().setRoundCause(findRoundCause(input.reachableResult()));
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasMonitoring = state == State.MONITORING;
@@ -180,7 +201,7 @@ public final class Planner {
      */
     public Targets refreshTargets() {
         Outlook outlook = unchangedOutlook;
-        if (outlook != null && !watchListFull) {
+        if (outlook != null && !watchListFull && outlook.input().nowMs() >= refreshAtMs) {
             Limits limits = targets.limits().withPrecision(choosePrecisionBits(outlook.input()));
             reviewedAtMs = outlook.input().nowMs();
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
@@ -223,6 +244,7 @@ public final class Planner {
         PlannerInput input = outlook.input();
         Map<Key, Trend> trends = outlook.trends();
         unchangedOutlook = null;
+        refreshAtMs = input.nowMs() + (long) (MIN_REFRESH_AGE * allocation.horizonTicks() * input.tickMs());
         if (borderPolicy.prefersLowerBorder(input, limits, allocation.newKeysPerSite())) {
             Limits lowered = borderPolicy.lowerBorder(input, limits);
             targets = new Targets(
