@@ -17,44 +17,50 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Writes 30 days of one ranking's history for 400 sites into an empty directory, and prints its size and the times of
- * queries with their JSON encoding. Arguments: the directory, and how many of the 100 keys are new each minute.
+ * Writes one ranking's history into an empty directory, and prints its size and the times of queries with their JSON encoding.
+ * Arguments: the directory, how many of the 100 keys are new each minute, and optionally the numbers of sites (400) and days (30).
  */
 public final class HistoryBenchmark {
-    private static final int DAY_COUNT = 30;
-    private static final int SITE_COUNT = 400;
+
     private static final int K = 100;
     private static final long MINUTE_MS = 60_000;
     private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     private static final String RANKING = "benchmark.1";
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final long[] watermarks = new long[SITE_COUNT];
-    private final double[] eventsPerMs = random.doubles(SITE_COUNT, 36, 364).toArray();
-    private final String[] keys = Stream.generate(this::createKey).limit(K).toArray(String[]::new);
+    private final long[] watermarks;
+    private final double[] eventsPerMs;
+    private final String[] keys;
 
-    private HistoryBenchmark() {}
+    private HistoryBenchmark(int siteCount) {
+        watermarks = new long[siteCount];
+        eventsPerMs = random.doubles(siteCount, 36, 364).toArray();
+        keys = Stream.generate(this::createKey).limit(K).toArray(String[]::new);
+    }
 
     public static void main(String[] arguments) throws Exception {
         Path directory = Path.of(arguments[0]);
         var files = new HourFiles(directory, () -> {});
-        var benchmark = new HistoryBenchmark();
-        benchmark.writeHistory(files, Integer.parseInt(arguments[1]));
+        int storedDayCount = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 30;
+        var benchmark = new HistoryBenchmark(arguments.length > 2 ? Integer.parseInt(arguments[2]) : 400);
+        benchmark.writeHistory(files, Integer.parseInt(arguments[1]), storedDayCount);
         try (Stream<Path> hours = Files.list(directory.resolve(RANKING))) {
             System.out.printf(
                     "size: %.1f MB%n",
                     hours.mapToLong(file -> file.toFile().length()).sum() / 1e6);
         }
-        Instant end = Instant.ofEpochMilli(START_MS).plus(Duration.ofDays(DAY_COUNT));
+        Instant end = Instant.ofEpochMilli(START_MS).plus(Duration.ofDays(storedDayCount));
         TopK last = files.findAnswer(RANKING, end.toEpochMilli()).orElseThrow();
         printTimes(
                 "answer at a time",
                 () -> files.findAnswer(RANKING, benchmark.random.nextLong(START_MS + MINUTE_MS, end.toEpochMilli()))
                         .orElseThrow());
-        for (int dayCount : new int[] {1, 7, DAY_COUNT}) {
+        for (int dayCount :
+                IntStream.of(1, 7, 30).filter(count -> count <= storedDayCount).toArray()) {
             printTimes(
                     "one key over " + dayCount + " d",
                     () -> files.readKeyHistory(
@@ -67,10 +73,10 @@ public final class HistoryBenchmark {
         });
     }
 
-    private void writeHistory(HourFiles files, int newKeysPerMinute) throws IOException {
+    private void writeHistory(HourFiles files, int newKeysPerMinute, int dayCount) throws IOException {
         var hour = new TreeMap<Long, TopK>();
         long previousMs = START_MS - MINUTE_MS;
-        for (int minute = 0; minute < DAY_COUNT * 24 * 60; minute++) {
+        for (int minute = 0; minute < dayCount * 24 * 60; minute++) {
             long timeMs = START_MS + minute * MINUTE_MS + random.nextInt(1_500);
             random.ints(0, K)
                     .distinct()
@@ -97,7 +103,7 @@ public final class HistoryBenchmark {
                                 / Duration.ofDays(1).toMillis());
         var sites = new ArrayList<TopK.Site>();
         Instant windowStart = Instant.ofEpochMilli((timeMs - 5 * MINUTE_MS) / 10_000 * 10_000);
-        for (int index = 0; index < SITE_COUNT; index++) {
+        for (int index = 0; index < watermarks.length; index++) {
             watermarks[index] += (long) (eventsPerMs[index] * elapsedMs * load * random.nextGaussian(1, 0.02));
             sites.add(new TopK.Site(
                     "edge-" + (100 + index),

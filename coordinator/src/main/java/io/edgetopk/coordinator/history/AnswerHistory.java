@@ -152,15 +152,19 @@ public final class AnswerHistory implements AutoCloseable {
     }
 
     public CompletableFuture<Optional<TopK>> findAnswer(String ranking, Instant time) {
-        return submitQuery(ranking, () -> files.findAnswer(ranking, time.toEpochMilli()));
+        return findAnswer(ranking, Instant.ofEpochMilli(Long.MIN_VALUE), time);
     }
 
     public CompletableFuture<Optional<TopK>> findAnswer(String ranking, Instant from, Instant to) {
-        return submitQuery(ranking, () -> files.findAnswer(ranking, from.toEpochMilli(), to.toEpochMilli()));
+        return submitQuery(
+                ranking,
+                List.of(ranking, from, to),
+                () -> files.findAnswer(ranking, from.toEpochMilli(), to.toEpochMilli()));
     }
 
     public CompletableFuture<KeyHistory> readKeyHistory(String ranking, String key, Instant from, Instant to) {
-        return submitQuery(ranking, () -> files.readKeyHistory(ranking, key, from, to));
+        return submitQuery(
+                ranking, List.of(ranking, key, from, to), () -> files.readKeyHistory(ranking, key, from, to));
     }
 
     /** Runs a task that needs no file, within the limits of the queries. */
@@ -187,12 +191,12 @@ public final class AnswerHistory implements AutoCloseable {
         }
     }
 
-    /** Completeness is checked afterwards, because the query itself can find a corrupt file. */
-    private <T> CompletableFuture<T> submitQuery(String ranking, FileTask<T> query) {
+    /** Every dashboard asks for the same answer once a minute, so equal queries are shared. Completeness is checked afterwards, because the query itself can find a corrupt file. */
+    private <T> CompletableFuture<T> submitQuery(String ranking, List<Object> subject, FileTask<T> query) {
         if (!progress.isComplete(ranking)) {
             return Futures.failAsUnavailable(COPYING_REASON);
         }
-        return queries.submitQuery(() -> {
+        return queries.submitSharedQuery(subject, () -> {
             T result = query.run();
             if (!progress.isComplete(ranking)) {
                 throw new UnavailableException(COPYING_REASON);

@@ -67,13 +67,19 @@ public final class HourFiles {
     }
 
     /** Adds the answers whose times are new. All times must be in one hour. */
-    public synchronized void addAnswers(String ranking, NavigableMap<Long, TopK> added) throws IOException {
-        long hourMs = Math.floorDiv(added.firstKey(), HOUR_MS) * HOUR_MS;
-        var answers = new TreeMap<>(added);
-        Optional<NavigableMap<Long, TopK>> stored = readFile(ranking, hourMs, HourCodec::readAnswers);
-        stored.ifPresent(answers::putAll);
-        if (answers.size() > stored.map(Map::size).orElse(0)) {
-            replaceFile(ranking, hourMs, HourCodec.encodeAnswers(answers));
+    public void addAnswers(String ranking, NavigableMap<Long, TopK> added) throws IOException {
+        addAnswers(ranking, Math.floorDiv(added.firstKey(), HOUR_MS) * HOUR_MS, Hour.of(added));
+    }
+
+    private synchronized void addAnswers(String ranking, long hourMs, Hour added) throws IOException {
+        Optional<Hour> stored = readFile(ranking, hourMs, HourCodec::readHour);
+        if (stored.isEmpty()
+                || !stored.get().answers().keySet().containsAll(added.answers().keySet())) {
+            replaceFile(
+                    ranking,
+                    hourMs,
+                    HourCodec.encodeHour(
+                            stored.map(hour -> hour.addAnswers(added)).orElse(added)));
         } else {
             syncDirectories(ranking); // An earlier attempt may have ended between its rename and the sync.
         }
@@ -111,9 +117,11 @@ public final class HourFiles {
             if (hourMs + HOUR_MS <= fromMs) {
                 break;
             }
-            Optional<TopK> answer = readFile(ranking, hourMs, HourCodec::readAnswers)
-                    .map(answers -> answers.subMap(fromMs, true, toMs, true).lastEntry())
-                    .map(Map.Entry::getValue);
+            Optional<TopK> answer = readFile(ranking, hourMs, HourCodec::readHour)
+                    .flatMap(hour -> Optional.ofNullable(hour.answers()
+                                    .subMap(fromMs, true, toMs, true)
+                                    .lastEntry())
+                            .map(last -> hour.getAnswer(last.getKey())));
             if (answer.isPresent()) {
                 return answer;
             }
@@ -166,7 +174,7 @@ public final class HourFiles {
     byte[] exportHour(String ranking, long hourMs) throws IOException {
         return readFile(ranking, hourMs, file -> {
                     byte[] bytes = file.readAllBytes();
-                    HourCodec.readAnswers(new ByteArrayInputStream(bytes));
+                    var unused = HourCodec.readHour(new ByteArrayInputStream(bytes));
                     return bytes;
                 })
                 .orElse(new byte[0]);
@@ -193,10 +201,10 @@ public final class HourFiles {
         if (bytes.length == 0) {
             return;
         }
-        NavigableMap<Long, TopK> answers = HourCodec.readAnswers(new ByteArrayInputStream(bytes));
+        Hour hour = HourCodec.readHour(new ByteArrayInputStream(bytes));
         synchronized (this) {
             if (Files.exists(resolveFile(ranking, hourMs))) {
-                addAnswers(ranking, answers);
+                addAnswers(ranking, hourMs, hour);
             } else {
                 replaceFile(ranking, hourMs, bytes);
             }

@@ -2,6 +2,8 @@ package io.edgetopk.coordinator.history;
 
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.UnavailableException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -15,6 +17,10 @@ final class QueryQueue {
     static final long MAX_WAIT_MS = 5_000;
 
     private final Semaphore permits = new Semaphore(MAX_QUERY_COUNT);
+
+    /** By subject, the shared queries that have not started. */
+    private final Map<Object, CompletableFuture<?>> waitingQueries = new HashMap<>();
+
     private final Executor executor;
     private final LongSupplier getNowMs;
 
@@ -42,5 +48,31 @@ final class QueryQueue {
                     }
                 },
                 executor);
+    }
+
+    /** Like {@link #submitQuery}, but shares the result of a query with an equal {@code subject} that has not started, and so is as new. */
+    @SuppressWarnings("unchecked") // Equal subjects have equal queries.
+    synchronized <T> CompletableFuture<T> submitSharedQuery(Object subject, FileTask<T> query) {
+        CompletableFuture<T> waiting = (CompletableFuture<T>) waitingQueries.get(subject);
+        if (waiting != null) {
+            return waiting;
+        }
+        var shared = new CompletableFuture<T>();
+        waitingQueries.put(subject, shared);
+        Futures.onCompletion(
+                submitQuery(() -> {
+                    stopSharing(subject, shared);
+                    return query.run();
+                }),
+                shared::complete,
+                error -> {
+                    stopSharing(subject, shared);
+                    shared.completeExceptionally(error);
+                });
+        return shared;
+    }
+
+    private synchronized void stopSharing(Object subject, CompletableFuture<?> shared) {
+        waitingQueries.remove(subject, shared);
     }
 }

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.history;
 
+import io.edgetopk.client.api.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
@@ -7,6 +8,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -18,7 +23,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  * section is its length and its CRC32C (4 bytes each), and its bytes.
  */
 final class Sections {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     /** The file is truncated or has a wrong checksum. */
     static final class CorruptFileException extends IOException {
@@ -105,6 +110,53 @@ final class Sections {
             for (int index = pass + 1; index < length; index++) {
                 values[index] += values[index - 1];
             }
+        }
+        return values;
+    }
+
+    /** Writes the first of the ascending {@code indexes}, and a bit set of all of them relative to it. */
+    static void writeIndexes(CodedOutputStream output, int[] indexes) throws IOException {
+        var offsets = new BitSet();
+        for (int index : indexes) {
+            offsets.set(index - indexes[0]);
+        }
+        output.writeUInt32NoTag(indexes[0]);
+        output.writeByteArrayNoTag(offsets.toByteArray());
+    }
+
+    static int[] readIndexes(CodedInputStream input) throws IOException {
+        int firstIndex = input.readUInt32();
+        return BitSet.valueOf(input.readByteArray()).stream()
+                .map(offset -> firstIndex + offset)
+                .toArray();
+    }
+
+    static void writeStrings(CodedOutputStream output, Collection<String> strings) throws IOException {
+        output.writeUInt32NoTag(strings.size());
+        for (String string : strings) {
+            output.writeStringNoTag(string);
+        }
+    }
+
+    static List<String> readStrings(CodedInputStream input) throws IOException {
+        var strings = new ArrayList<String>();
+        for (int remainingCount = input.readUInt32(); remainingCount > 0; remainingCount--) {
+            strings.add(input.readString());
+        }
+        return strings;
+    }
+
+    static void writeJson(CodedOutputStream output, List<?> values) throws IOException {
+        output.writeUInt32NoTag(values.size());
+        for (Object value : values) {
+            output.writeByteArrayNoTag(Json.toBytes(value));
+        }
+    }
+
+    static <T> List<T> readJson(CodedInputStream input, Class<T> type) throws IOException {
+        var values = new ArrayList<T>();
+        for (String json : readStrings(input)) {
+            values.add(Json.MAPPER.readValue(json, type));
         }
         return values;
     }

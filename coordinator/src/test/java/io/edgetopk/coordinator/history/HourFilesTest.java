@@ -114,8 +114,11 @@ class HourFilesTest {
                 35a05201f5d843c4d80550604d4f200043ee2a9669b6971b99721da454636da59447b614d6e99acabcb8813a9d05786c6ad3
                 5c26114ca4308d3468db956cfced20ece06bd1ae258e406bf95a74112da84c80f68491ed18ffe53fde4be3e0b7f5150b4b73
                 685e4ba3693d5566988392241fb4e1b31c""";
-        assertThat(HourCodec.readAnswers(new ByteArrayInputStream(HexFormat.of().parseHex(hex.replace("\n", "")))))
-                .isEqualTo(createPartialAnswers());
+        byte[] bytes = HexFormat.of().parseHex(hex.replace("\n", ""));
+        assertThat(HourCodec.readAnswers(new ByteArrayInputStream(bytes))).isEqualTo(createPartialAnswers());
+        assertThat(HourCodec.readPoints(new ByteArrayInputStream(bytes), "/1"))
+                .isEqualTo(HourCodec.readPoints(
+                        new ByteArrayInputStream(HourCodec.encodeAnswers(createPartialAnswers())), "/1"));
     }
 
     @Test
@@ -176,7 +179,7 @@ class HourFilesTest {
         intact[0]++;
         Files.write(file, intact);
         assertThatThrownBy(() -> files.findAnswer(RANKING, Long.MAX_VALUE))
-                .hasMessageContaining("version=3, expected at most 2");
+                .hasMessageContaining("version=4, expected at most 3");
     }
 
     /** A change of these bytes needs a new format version. Deflate's output can differ, so only reading is pinned. */

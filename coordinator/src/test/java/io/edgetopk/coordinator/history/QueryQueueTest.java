@@ -13,6 +13,25 @@ import org.junit.jupiter.api.Test;
 
 class QueryQueueTest {
     @Test
+    void sharesAQueryOnlyUntilItStarts() {
+        List<Runnable> tasks = new ArrayList<>();
+        var runCount = new AtomicInteger();
+        var queue = new QueryQueue(tasks::add, () -> 0);
+        List<CompletableFuture<Integer>> results = new ArrayList<>();
+        results.add(queue.submitSharedQuery("a", () -> {
+            results.add(queue.submitSharedQuery("a", runCount::incrementAndGet));
+            return runCount.incrementAndGet();
+        }));
+        results.add(queue.submitSharedQuery("a", runCount::incrementAndGet));
+        results.add(queue.submitSharedQuery("b", runCount::incrementAndGet));
+        while (!tasks.isEmpty()) {
+            tasks.remove(0).run();
+        }
+
+        assertThat(results).extracting(CompletableFuture::join).containsExactly(1, 1, 2, 3);
+    }
+
+    @Test
     void refusesExcessQueriesAndSkipsThoseThatWaitedTooLong() {
         List<Runnable> tasks = new ArrayList<>();
         var nowMs = new AtomicLong();

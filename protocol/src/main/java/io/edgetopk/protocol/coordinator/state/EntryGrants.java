@@ -26,17 +26,20 @@ final class EntryGrants {
                 reserves,
                 index -> EntryShares.computeReserve(
                         ks[index], rankings.get(index).countSharingSites()));
+        long[] claims = new long[ks.length];
+        Arrays.setAll(claims, index -> rankings.get(index).computeEntryClaim(ks[index]));
+        EntryShares.discardUnreservedClaims(limit, reserves, claims);
         int divisibleUnits = findLargestValue(
                 0,
                 limit,
                 units -> sumReservedUnits(
-                                rankings, EntryShares.divideLimit(units, demands, reserves), /* haveShrunk= */ true)
+                                rankings, EntryShares.divideLimit(units, demands, claims), /* haveShrunk= */ true)
                         <= limit);
-        int[] fairShares = EntryShares.divideLimit(divisibleUnits, demands, reserves);
+        int[] fairShares = EntryShares.divideLimit(divisibleUnits, demands, claims);
         int[] memoryShares = EntryShares.divideMemory(
                 memoryUnits,
                 demands,
-                reserves,
+                claims,
                 rankings.stream()
                         .mapToDouble(RankingState::computeUnitsPerEntry)
                         .toArray());

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Divides the cluster's limit on entries among the rankings, by max-min fairness. A ranking keeps the capacity to double, and
- * those that need more than is left get equal shares. None gets less than its reserve, unless older ones need that for theirs.
+ * those that need more than is left get equal shares. A ranking can grow into its reserve at any demand of the others, unless older ones need that for theirs.
  */
 public final class EntryShares {
     /** A share has this many significant bits, so that it changes rarely: each change can cost a plan at every site. */
@@ -17,9 +17,27 @@ public final class EntryShares {
 
     private EntryShares() {}
 
-    /** Returns the entries that a ranking keeps whatever the others need. */
+    /** Returns the entries that a ranking can have whatever the others need. */
     public static long computeReserve(int k, int siteCount) {
         return (long) siteCount * MIN_UNITS_PER_RANK * k;
+    }
+
+    /** Returns the part of its reserve that a ranking claims now: room for its largest certificate to grow by a quarter. Others may use the rest. */
+    static long computeClaim(int k, int siteCount, int maxUsedUnits) {
+        return Math.min(
+                computeReserve(k, siteCount), (long) siteCount * roundDown(maxUsedUnits + maxUsedUnits / 4 + 1));
+    }
+
+    /** Sets each of {@code claims} to 0 whose reserve does not fit {@code limit} beside the earlier ones. */
+    static void discardUnreservedClaims(int limit, long[] reserves, long[] claims) {
+        long unreserved = limit;
+        for (int index = 0; index < claims.length; index++) {
+            if (reserves[index] <= unreserved) {
+                unreserved -= reserves[index];
+            } else {
+                claims[index] = 0;
+            }
+        }
     }
 
     /** Returns the capacity that a ranking should have, in entries, if its largest certificate takes {@code maxSiteUnits}. */
@@ -27,16 +45,16 @@ public final class EntryShares {
         return Math.max(computeReserve(k, siteCount), 2L * siteCount * (maxSiteUnits + Limits.MAX_KEY_UNITS));
     }
 
-    /** Like {@link #divideLimit(int, long[])}, with at least each of {@code reserves} that fits beside the earlier ones. */
-    static int[] divideLimit(int limit, long[] demands, long[] reserves) {
+    /** Like {@link #divideLimit(int, long[])}, with at least each of {@code claims}, as far as the earlier ones leave it. */
+    static int[] divideLimit(int limit, long[] demands, long[] claims) {
         int[] minShares = new int[demands.length];
-        for (int index = 0, unreserved = limit; index < demands.length; index++) {
-            minShares[index] = reserves[index] <= unreserved ? (int) reserves[index] : 0;
-            unreserved -= minShares[index];
+        for (int index = 0, unclaimed = limit; index < demands.length; index++) {
+            minShares[index] = (int) Math.min(claims[index], unclaimed);
+            unclaimed -= minShares[index];
         }
         int[] shares = minShares.clone();
         int[] openIndexes = IntStream.range(0, demands.length).toArray();
-        // Each pass fixes the shares that would be below their reserves, and divides the rest among the others.
+        // Each pass fixes the shares that would be below their claims, and divides the rest among the others.
         for (int remaining = limit; openIndexes.length > 0; ) {
             int[] divided = divideLimit(
                     remaining,
@@ -66,10 +84,10 @@ public final class EntryShares {
      *
      * @param unitsPerEntry what an entry of each ranking takes with its part of the keys
      */
-    static int[] divideMemory(int memoryUnits, long[] demands, long[] reserves, double[] unitsPerEntry) {
+    static int[] divideMemory(int memoryUnits, long[] demands, long[] claims, double[] unitsPerEntry) {
         long[] unitDemands = new long[demands.length];
         Arrays.setAll(unitDemands, index -> (long) (demands[index] * unitsPerEntry[index]));
-        int[] shares = divideLimit(memoryUnits, unitDemands, reserves);
+        int[] shares = divideLimit(memoryUnits, unitDemands, claims);
         Arrays.setAll(shares, index -> (int) (shares[index] / unitsPerEntry[index]));
         return shares;
     }

@@ -268,6 +268,10 @@ public final class RankingState {
         return EntryShares.computeDemand(k, countSharingSites(), getTable().findMaxHeldUnits());
     }
 
+    long computeEntryClaim(int k) {
+        return EntryShares.computeClaim(k, countSharingSites(), getTable().findMaxUsedUnits());
+    }
+
     /** Returns the memory of an entry with its part of the keys. It has steps of a quarter, because a change can cost a plan at every site. */
     double computeUnitsPerEntry() {
         long keyUnits =

@@ -49,8 +49,8 @@ final class SiteTable {
     /** The units that each certificate can reach without a further plan. */
     private int[] reservedUnits = {};
 
-    /** The smallest capacity that leaves each site free to track another key. */
-    private int[] sufficientCapacities = {};
+    /** The held units, and those that the watch list leaves free for keys that become dormant. */
+    private int[] usedUnits = {};
 
     private long[] countedEvents = {};
     private long[] skippedEvents = {};
@@ -139,7 +139,7 @@ final class SiteTable {
     /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
     List<RankedSite> listFullSites(int siteCapacity) {
         return IntStream.range(0, sites.length)
-                .filter(row -> sufficientCapacities[row] > siteCapacity)
+                .filter(row -> usedUnits[row] + Limits.MAX_KEY_UNITS > siteCapacity)
                 .mapToObj(row -> sites[row])
                 .toList();
     }
@@ -279,11 +279,19 @@ final class SiteTable {
     }
 
     int findMaxHeldUnits() {
-        int maxUnits = 0;
-        for (int units : heldUnits) {
-            maxUnits = Math.max(maxUnits, units);
+        return findMax(heldUnits);
+    }
+
+    int findMaxUsedUnits() {
+        return findMax(usedUnits);
+    }
+
+    private static int findMax(int[] column) {
+        int maxValue = 0;
+        for (int value : column) {
+            maxValue = Math.max(maxValue, value);
         }
-        return maxUnits;
+        return maxValue;
     }
 
     /** Returns by how many units the certificates can exceed {@code siteCapacity} until their sites adopt another plan. */
@@ -330,7 +338,7 @@ final class SiteTable {
                 totals,
                 heldUnits,
                 reservedUnits,
-                sufficientCapacities,
+                usedUnits,
                 backloggedRows,
                 getEventCountSum(),
                 unreachableRows,
@@ -353,7 +361,7 @@ final class SiteTable {
             capturedFlags = null;
             logIds = new long[sites.length];
             totals = new long[sites.length];
-            sufficientCapacities = new int[sites.length];
+            usedUnits = new int[sites.length];
             heldUnits = new int[sites.length];
             reservedUnits = new int[sites.length];
             countedEvents = new long[sites.length];
@@ -380,8 +388,7 @@ final class SiteTable {
         heldUnits[row] = certificate.getCapacityUnits();
         reservedUnits[row] =
                 Math.max(heldUnits[row], isReachable ? certificate.limits().capacity() : 0);
-        sufficientCapacities[row] =
-                heldUnits[row] + Limits.MAX_KEY_UNITS + certificate.limits().getMaxReservedUnits();
+        usedUnits[row] = heldUnits[row] + certificate.limits().getMaxReservedUnits();
         backloggedRows.set(row, certificate.backlog().growing());
         unreachableRows.set(row, !isReachable);
         sharingRows.set(row, site.takesShare());

@@ -46,9 +46,19 @@ class EntrySharesTest {
 
     @Test
     void olderRankingsKeepTheirReservesIfNotAllFit() {
-        long[] reserves = {600, 600, 600};
+        long[] reserves = {600, 5000, 600, 600};
+        long[] claims = {600, 1000, 600, 600};
 
-        assertThat(EntryShares.divideLimit(1300, reserves, reserves)).containsExactly(600, 600, 100);
+        EntryShares.discardUnreservedClaims(1300, reserves, claims);
+
+        assertThat(EntryShares.divideLimit(1300, reserves, claims)).containsExactly(600, 50, 600, 50);
+    }
+
+    @Test
+    void claimGrowsWithTheLargestCertificateUpToTheReserve() {
+        assertThat(EntryShares.computeClaim(100, 10, 0)).isEqualTo(10);
+        assertThat(EntryShares.computeClaim(100, 10, 307)).isEqualTo(3840);
+        assertThat(EntryShares.computeClaim(100, 10, 600)).isEqualTo(6000);
     }
 
     @Test
