@@ -7,3 +7,14 @@
 - **Rejected:** a fixed margin, which would take 40 ms from every answer's 2 s.
 - **Not fixed:** a gain before the round trip is measured shows only once it exceeds that round trip, so a fast slew can still delay the flag by half of one. `KnownStaleFlagTest` shows 70 ms with a round trip of 300 ms.
 - **Test:** `SiteClockTest.siteWhoseClockHasGainedIsStaleInTime`.
+
+## The last millisecond
+
+**Found by.** The simulator: an answer had a fresh site with `lag_ms` 2000, and lacked an event that was 2,000.x ms old. It needs an entry that is
+stamped in exactly that millisecond, as another site's stale flag can be.
+
+**Cause.** A stamp is rounded down to milliseconds, and a site was stale only above 2,000.
+
+**Fix.** It is stale from 2,000 on.
+
+**Test.** `StaleFlagTest.siteIsStaleOnceItsLagReachesTwoSeconds`.

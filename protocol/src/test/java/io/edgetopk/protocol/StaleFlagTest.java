@@ -2,9 +2,11 @@ package io.edgetopk.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.message.Message.Report;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,5 +38,20 @@ class StaleFlagTest {
         }
 
         assertThat(ageMs - Publication.MAX_FRESH_AGE_MS).isLessThanOrEqualTo(1);
+    }
+
+    /** The leader's clock has whole milliseconds, so a lag of 2,000 stands for up to 2,001. */
+    @Test
+    void siteIsStaleOnceItsLagReachesTwoSeconds() {
+        TestCluster cluster = new TestCluster(2, new CoordinatorSettings(1, false, 1000));
+        cluster.sites.forEach(site -> site.add("a", 5));
+        cluster.runFor(5000);
+        cluster.disconnect(cluster.sites.get(1));
+        while (!cluster.getAnswer().sites().get(1).stale()) {
+            cluster.runFor(1);
+        }
+        Answer.Site site = cluster.getAnswer().sites().get(1);
+
+        assertThat(site.lagMs()).isEqualTo(2000);
     }
 }

@@ -52,7 +52,8 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
     /** Returns the sites of {@code table} but those at {@code excludedRows}, as of {@code nowMs} on the clock of their seal times. */
     static AnswerSites create(SiteTable table, SitePositions positions, BitSet excludedRows, long nowMs) {
         int[] rows = table.listRowsExcept(excludedRows);
-        long minSealedAtMs = nowMs - Publication.MAX_FRESH_AGE_MS;
+        // The clock is rounded down, so a lag of exactly the limit can be above it.
+        long minSealedAtMs = nowMs - Publication.MAX_FRESH_AGE_MS + 1;
         long windowStartMs = Coverage.NO_WINDOW;
         BitSet staleIndexes = new BitSet();
         for (int index = 0; index < rows.length; index++) {
@@ -214,7 +215,7 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
 
     /** Returns the first time at which another site is stale. */
     long findNextExpiryMs() {
-        return hasFreshSite() ? lagTimeMs - findMaxFreshLagMs() + Publication.MAX_FRESH_AGE_MS + 1 : Long.MAX_VALUE;
+        return hasFreshSite() ? lagTimeMs - findMaxFreshLagMs() + Publication.MAX_FRESH_AGE_MS : Long.MAX_VALUE;
     }
 
     /** The lags change all the time, and are no reason for a new version. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions of one ranking: the last proof, shown with the flags that are true now. */
 public final class Publication {
-    /** A watermark is stale once its cut is older than this. */
+    /** A watermark is stale once its cut is this old. */
     public static final long MAX_FRESH_AGE_MS = 2000;
 
     /** What is published. A site outside the proof is excluded from {@link #REACHABLE}, and otherwise has watermark 0. */
