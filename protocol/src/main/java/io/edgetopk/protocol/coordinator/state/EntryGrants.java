@@ -27,7 +27,7 @@ final class EntryGrants {
                 index -> EntryShares.computeReserve(
                         ks[index], rankings.get(index).countSharingSites()));
         long[] claims = new long[ks.length];
-        Arrays.setAll(claims, index -> rankings.get(index).computeEntryClaim(ks[index]));
+        Arrays.setAll(claims, index -> rankings.get(index).computeEntryClaim(ks[index], limit / ks.length));
         EntryShares.discardUnreservedClaims(limit, reserves, claims);
         int divisibleUnits = findLargestValue(
                 0,

@@ -58,6 +58,10 @@ public final class Publication {
         return proof == null ? Long.MAX_VALUE : nextExpiryMs;
     }
 
+    boolean isAtStateLimit() {
+        return answer != null && answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT;
+    }
+
     void discardAnswer() {
         proof = null;
         answer = null;

@@ -268,8 +268,15 @@ public final class RankingState {
         return EntryShares.computeDemand(k, countSharingSites(), getTable().findMaxHeldUnits());
     }
 
-    long computeEntryClaim(int k) {
-        return EntryShares.computeClaim(k, countSharingSites(), getTable().findMaxUsedUnits());
+    /** A ranking that works within {@code equalShare} claims no more, so that its headroom takes no entry that another needs. */
+    long computeEntryClaim(int k, int equalShare) {
+        int siteCount = countSharingSites();
+        int maxUsedUnits = getTable().findMaxUsedUnits();
+        long claim = EntryShares.computeClaim(k, siteCount, maxUsedUnits);
+        boolean needsMore = (long) siteCount * maxUsedUnits > equalShare
+                || publication.isAtStateLimit()
+                || reachablePublication.isAtStateLimit();
+        return needsMore ? claim : Math.min(claim, equalShare);
     }
 
     /** Returns the memory of an entry with its part of the keys. It has steps of a quarter, because a change can cost a plan at every site. */
