@@ -24,6 +24,9 @@ import { createViewUrl, isLiveView, openView } from "./view.js";
 
 const STORED_ANSWER_INTERVAL_MS = 60_000;
 
+/** The sites or labels beyond these share one row. */
+const MAX_SHARE_ROW_COUNT = 400;
+
 export class KeyPanel {
   #dialog = /** @type {HTMLDialogElement} */ (getElement("key-dialog"));
   #isShown = false;
@@ -118,7 +121,7 @@ function renderTotal(total, unit, isLive) {
   for (const site of total.sites) {
     const labels = Object.entries(site.labels ?? {}).map(([name, value]) => `${name}=${value}`);
     sites.set([site.id, ...labels].join("  "), [site]);
-    labels.forEach((label) => groups.set(label, [...(groups.get(label) ?? []), site]));
+    labels.forEach((label) => groups.get(label)?.push(site) ?? groups.set(label, [site]));
   }
   renderShares("key-groups", groups, total);
   renderShares("key-sites", sites, total);
@@ -136,27 +139,46 @@ function renderTotal(total, unit, isLive) {
 }
 
 /**
+ * @param {SiteCount[]} sites
+ * @param {"count_min" | "count_max" | "total"} field
+ */
+function sumField(sites, field) {
+  return sites.reduce((sum, site) => sum + (site[field] ?? 0n), 0n);
+}
+
+/**
+ * @param {string} name
+ * @param {SiteCount[]} sites
+ */
+function createShareRow(name, sites) {
+  const staleCount = sites.filter((site) => site.stale).length;
+  return {
+    name: name + (staleCount === 0 ? "" : sites.length === 1 ? "  (stale)" : `  (${staleCount} stale)`),
+    count_min: sumField(sites, "count_min"),
+    count_max: sumField(sites, "count_max"),
+    total: sites.every((site) => site.total !== undefined) ? sumField(sites, "total") : undefined,
+    className: staleCount === 0 ? "bar" : "bar warning",
+  };
+}
+
+/**
  * @param {string} id of the table's container
  * @param {Map<string, SiteCount[]>} parts by name
  * @param {Bounds} total
  */
 function renderShares(id, parts, total) {
-  const rows = [...parts].map(([name, sites]) => {
-    /** @param {"count_min" | "count_max" | "total"} field */
-    const sumField = (field) => sites.reduce((sum, site) => sum + (site[field] ?? 0n), 0n);
-    const staleCount = sites.filter((site) => site.stale).length;
-    return {
-      name: name + (staleCount === 0 ? "" : sites.length === 1 ? "  (stale)" : `  (${staleCount} stale)`),
-      count_min: sumField("count_min"),
-      count_max: sumField("count_max"),
-      total: sites.every((site) => site.total !== undefined) ? sumField("total") : undefined,
-      className: staleCount === 0 ? "bar" : "bar warning",
-    };
-  });
+  const sorted = [...parts]
+    .map(([name, sites]) => ({ name, sites, count: sumField(sites, "count_min") }))
+    .sort((a, b) => Number(b.count - a.count));
+  const rows = sorted.slice(0, MAX_SHARE_ROW_COUNT).map(({ name, sites }) => createShareRow(name, sites));
+  const rest = sorted.slice(MAX_SHARE_ROW_COUNT);
+  if (rest.length > 0) {
+    rows.push(createShareRow(formatQuantity(rest.length, "other"), [...new Set(rest.flatMap(({ sites }) => sites))]));
+  }
   getElement(id).hidden = rows.length === 0 || total.count_max === 0n;
   updateRows(
     getElement(`${id}-rows`),
-    rows.sort((a, b) => Number(b.count_min - a.count_min)),
+    rows,
     (row) => [
       { text: row.name, className: row.className },
       { text: formatBounds(row), className: "number" },

@@ -24,6 +24,11 @@ const ID_ORDER = new Intl.Collator("en", { numeric: true });
 
 /** @typedef {{id: string, state: typeof STATES[number], lagMs: number, watermark?: number, laggingSenderCount?: number}} SiteRow */
 
+/** @type {{ids: string, order: number[]}} the last sort of the sites by ID, which takes longer than the rest of a render */
+let lastSort = { ids: "", order: [] };
+/** @type {WeakMap<HTMLElement, string>} what each cell of the grid shows */
+const cellContents = new WeakMap();
+
 /**
  * Raises the lag of each stale site to the age of the proof: while no site reports, there is no new version. A fresh
  * site's lag does not use the browser's clock.
@@ -85,16 +90,22 @@ function getSiteState(site, answer) {
  */
 export function renderSites(sites, query) {
   const matches = sites.filter((site) => site.id.toLowerCase().includes(query.trim().toLowerCase()));
-  renderGrid(
-    sites.toSorted((a, b) => ID_ORDER.compare(a.id, b.id)),
-    new Set(matches),
-  );
+  renderGrid(sortById(sites), new Set(matches));
   const legend = STATES.map((state) => ({ state, count: sites.filter((site) => site.state === state).length }))
     .filter(({ count }) => count > 0)
     .map(({ state, count }) => ({ text: `${formatCount(count)} ${formatState(state)}`, className: state }));
   updateChildren(getElement("site-legend"), "li", legend, updateCell);
   const urgentCount = matches.filter((site) => query !== "" || getUrgency(site) > 0).length;
   renderTable(matches, Math.min(Math.max(urgentCount, MIN_TABLE_ROW_COUNT), MAX_TABLE_ROW_COUNT));
+}
+
+/** @param {SiteRow[]} sites */
+function sortById(sites) {
+  const ids = sites.map((site) => site.id).join("\n");
+  if (ids !== lastSort.ids) {
+    lastSort = { ids, order: [...sites.keys()].sort((a, b) => ID_ORDER.compare(sites[a].id, sites[b].id)) };
+  }
+  return lastSort.order.map((index) => sites[index]);
 }
 
 /**
@@ -110,6 +121,9 @@ function renderGrid(sites, matches) {
   grid.style.setProperty("--gap", `${isLabelled ? 4 : Math.ceil(cellPixels / 8)}px`);
   updateChildren(grid, "div", sites, (cell, site) => {
     const state = site.state;
+    const content = `${site.id} ${state} ${site.lagMs} ${matches.has(site)} ${isLabelled}`;
+    if (cellContents.get(cell) === content) return;
+    cellContents.set(cell, content);
     updateCell(cell, {
       text: isLabelled ? site.id : "",
       className: matches.has(site) ? state : `${state} unmatched`,

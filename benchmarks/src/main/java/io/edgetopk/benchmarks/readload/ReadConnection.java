@@ -54,9 +54,7 @@ abstract class ReadConnection {
         this.meter = meter;
         this.loops = loops;
         urls = load.getSettings().urls().stream()
-                .map(url -> URI.create(url.toString().replaceAll("/+$", "")
-                        + path
-                        + (load.getSettings().requestsSummary() ? "?sites=summary" : "")))
+                .map(url -> URI.create(url.toString().replaceAll("/+$", "") + path))
                 .toList();
         loop = loops.getNextLoop();
         urlIndex = index;
@@ -95,7 +93,8 @@ abstract class ReadConnection {
     @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
     final void sendRequest() {
         URI url = getUrl();
-        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, url.getRawPath());
+        String target = url.getRawPath() + (load.getSettings().requestsSummary() ? "?sites=summary" : "");
+        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
         request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
         String token = load.getSettings().token();
         if (token != null) {

@@ -13,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,7 +36,9 @@ class ReadLoadTest {
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final AtomicLong requestCount = new AtomicLong();
+    private final Set<String> targets = ConcurrentHashMap.newKeySet();
     private HttpServer server;
+    private boolean requestsSummary;
 
     @BeforeEach
     void startServer() throws IOException {
@@ -60,6 +64,17 @@ class ReadLoadTest {
         assertThat(report.isPassed()).as("%s", report).isTrue();
         assertThat(report.requests().answerCount()).isEqualTo(RATE);
         assertThat(report.requests().bytesPerSecond()).isLessThan(acceptsGzip ? PADDING.length() : 1e7);
+    }
+
+    @Test
+    void requestsSummaries() throws Exception {
+        serve("/v1/topk", exchange -> sendAnswer(exchange, 7));
+        serve("/v1/topk/stream", exchange -> sendStream(exchange, 7));
+        requestsSummary = true;
+
+        runLoad(RATE, 1, false);
+
+        assertThat(targets).containsExactlyInAnyOrder("/v1/topk?sites=summary", "/v1/topk/stream?sites=summary");
     }
 
     @Test
@@ -132,13 +147,14 @@ class ReadLoadTest {
                 rate,
                 1,
                 acceptsGzip,
-                false,
+                requestsSummary,
                 streamCount));
     }
 
     private void serve(String path, Responder responder) {
         server.createContext(path, exchange -> {
             try (exchange) {
+                targets.add(exchange.getRequestURI().toString());
                 responder.respond(exchange);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
