@@ -93,13 +93,24 @@ final class Scenarios {
             define("events", "crowd-arrives", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), measure(20, 40), s -> {
                 s.traffic.flashStartSeconds = 22;
             }),
-            define("events", "sites-return", CDN, SIX, age(300), loseSites(40, 15), measure(45, 15), s -> {
-                s.siteReturnSeconds = 45;
-            }),
+            define(
+                    "events",
+                    "sites-return",
+                    CDN,
+                    SIX,
+                    send(WorkloadKind.CDN_CROWD, 300),
+                    loseSites(40, 15),
+                    measure(325, 15),
+                    s -> {
+                        s.siteReturnSeconds = 325;
+                        s.traffic.retainedCutCount = 32; // A site that is cut off seals cuts until its link times out.
+                    }),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
             define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),
             define("failures", "leader-power-loss", SIX_SETTLED, failOver(run -> run.killLeader(true))),
+            define("failures", "leader-killed-often", SIX_SETTLED, failOverOften(run -> run.killLeader(false))),
+            define("failures", "leader-paused-often", SIX_SETTLED, failOverOften(ProtocolRun::pauseLeader)),
             define("failures", "sites-power-loss", SIX_SETTLED, measure(40, 60), act(45, ProtocolRun::restartSites)),
             define("isolation", "flood-4", flood(4)),
             define("isolation", "flood-8", flood(8)),
@@ -115,6 +126,7 @@ final class Scenarios {
             define("sharing", "regions-1", CDN, SETTLED, rankWindows("5m")),
             define("sharing", "regions-12", CDN, SETTLED, rank(createRegionalRankings())),
             define("sharing", "rankings-32", CDN, age(3_600), measure(60, 120), rank(create32Rankings())),
+            define("sharing", "rankings-100", CDN, age(300), measure(30, 30), rank(create100Rankings())),
             define("content", "live-channels", send(WorkloadKind.CHANNELS, 0), scale(50, 20_000), measure(0, 60), s -> {
                 s.traffic.segmentsPerSecond = 30;
             }),
@@ -144,6 +156,17 @@ final class Scenarios {
             define("lost", "video-lost-40", MANY_CHANNELS, loseSites(40, 420)),
             define("lost", "drifting-lost-8", DRIFTING, loseSites(8, 100)),
             define("lost", "drifting-lost-40", DRIFTING, loseSites(40, 100)),
+            define("lost", "young-lost-1", DRIFTING, age(0), loseSites(1, 20)),
+            define("lost", "young-lost-8", DRIFTING, age(0), loseSites(8, 20)),
+            define(
+                    "lost",
+                    "channels-lost-1",
+                    send(WorkloadKind.CHANNELS, 0),
+                    loseSites(1, 40),
+                    rankWindows("5m"),
+                    s -> {
+                        s.traffic.segmentsPerSecond = 30;
+                    }),
             define("lost", "six-lost-1", SIX_SETTLED, loseSites(1, 40)),
             define("links", "regional-300ms", REGIONAL, SLOW_LINKS),
             define("links", "drifting-300ms", DRIFTING, SLOW_LINKS),
@@ -158,6 +181,14 @@ final class Scenarios {
             define("loss", "flash-crowd-300ms-loss", FLASH_CROWD, SLOW_LINKS, lose(0.01, 0)),
             define("loss", "drifting-300ms-loss-5", DRIFTING, SLOW_LINKS, lose(0.05, 0)),
             define("loss", "flash-crowd-300ms-loss-5", FLASH_CROWD, SLOW_LINKS, lose(0.05, 0)),
+            define("loss", "six-300ms-loss-5", SIX_SETTLED, scale(40, 60_000), SLOW_LINKS, lose(0.05, 0)),
+            define(
+                    "loss",
+                    "six-loss-10",
+                    SIX_SETTLED,
+                    scale(40, 60_000),
+                    lose(0.1, 0),
+                    s -> s.roundTripsMs = List.of(80)),
             define("paths", "drifting-bursts-100ms", DRIFTING, lose(0.01, 100)),
             define("paths", "drifting-bursts-500ms", DRIFTING, lose(0.01, 500)),
             define("paths", "drifting-600ms-loss", DRIFTING, lose(0.01, 0), s -> s.roundTripsMs = List.of(600)),
@@ -270,6 +301,23 @@ final class Scenarios {
         return measure(40, 30).andThen(act(45, fault)).andThen(s -> s.hasActiveFollowers = true);
     }
 
+    /**
+     * A fault in every 20 s, each 0.1 s later in the tick of its leader than the last. The replica returns after 10 s, so
+     * {@code --interval 10} separates the two.
+     */
+    private static Consumer<Scenario> failOverOften(Consumer<ProtocolRun> fault) {
+        return measure(40, 200)
+                .andThen(act(0, ProtocolRun::useMeasuredElections))
+                .andThen(s -> {
+                    s.hasActiveFollowers = true;
+                    for (int index = 0; index < 10; index++) {
+                        double seconds = 43 + 20 * index + 0.05 * index * (index + 1) % 1;
+                        s.actions.add(new Action(seconds, fault));
+                        s.actions.add(new Action(seconds + 10, ProtocolRun::recoverReplicas));
+                    }
+                });
+    }
+
     private static Consumer<Scenario> rank(List<Ranking> rankings) {
         return s -> {
             s.rankings.clear();
@@ -306,6 +354,20 @@ final class Scenarios {
                         .map(window -> new Ranking(
                                 projection.getKey() + "-" + window, projection.getValue() + " window=" + window, 0)))
                 .toList();
+    }
+
+    /** Five windows over each of 20 projections. The last is created in the measurement. */
+    private static List<Ranking> create100Rankings() {
+        List<Ranking> rankings = new ArrayList<>();
+        for (String key : List.of("key=key", "key=path", "key=client", "key=key weight=bytes")) {
+            for (String condition : List.of("status>=200", "status=200", "status=206", "status<400", "status>=300")) {
+                for (String window : List.of("2m", "5m", "15m", "1h", "all")) {
+                    String fields = key + " where=" + condition + " window=" + window;
+                    rankings.add(new Ranking("r" + rankings.size(), fields, rankings.size() == 99 ? 45 : 0));
+                }
+            }
+        }
+        return rankings;
     }
 
     /** Beside {@code default}, rankings in which every event has a new key. */

@@ -3,7 +3,9 @@ package io.edgetopk.protocol.datagram;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's end of a link. It offers keys while reports are expected, and knows when each one is overdue. */
@@ -23,12 +25,15 @@ public final class CoordinatorEnd extends LinkEnd {
     /** A site retries a connection as often. */
     private static final long CLOSE_INTERVAL_MS = 500;
 
+    private static final Set<Kind> OWN_KINDS = EnumSet.of(Kind.OFFER, Kind.KEYS, Kind.CLOSE, Kind.LOSSY, Kind.CLEAN);
+
     private final int connectionId;
     private final RandomGenerator keySource;
     private long offerIntervalMs = MIN_OFFER_INTERVAL_MS;
     private long nextOfferMs = Long.MIN_VALUE;
     private long offeredAtMs = NEVER;
     private long startedAtMs;
+    private long addressValidUntilMs = Long.MIN_VALUE;
 
     /** When the first test of the offer arrived, if that was so late that the site may have repeated it. */
     private long lateTestAtMs = NEVER;
@@ -37,6 +42,10 @@ public final class CoordinatorEnd extends LinkEnd {
     private long nextTickMs = NEVER;
     private long replyAwaitedSinceMs = NEVER;
     private long urgentSequence;
+    /** The bytes of the site's datagrams since its last tick, and in the tick before. Acknowledgements wait behind them. */
+    private long tickByteCount;
+
+    private long previousTickByteCount;
     private long lossDetectedAtMs = NEVER;
 
     private boolean isStreamClosed;
@@ -50,16 +59,30 @@ public final class CoordinatorEnd extends LinkEnd {
 
     /** States that the site's next tick is in {@code delayMs}. Any frame that is delivered meets the expectation. */
     public void expectFrame(long delayMs, long nowMs) {
+        if (nowMs - MAX_OVERDUE_MS > expectedAtMs) {
+            // Datagrams have ended with an earlier session, and have not failed.
+            offerIntervalMs = MIN_OFFER_INTERVAL_MS;
+            nextOfferMs = nowMs;
+        }
         expectedAtMs = nowMs;
         nextTickMs = nowMs + delayMs;
         if (!usesDatagrams() && nowMs >= nextOfferMs) {
-            byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
-            installKeys(new DatagramCodec(offer, true));
-            writeStream(new Packet(Kind.OFFER, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
+            if (canReachPeer(nowMs)) { // The keys work, and new ones would make the datagrams in flight unreadable.
+                writeStream(createControl(Kind.OFFER), nowMs);
+            } else {
+                sendNewKeys(Kind.OFFER, nowMs);
+            }
             offeredAtMs = nowMs;
             lateTestAtMs = NEVER;
             nextOfferMs = nowMs + offerIntervalMs;
             offerIntervalMs = Math.min(2 * offerIntervalMs, MAX_OFFER_INTERVAL_MS);
+        }
+    }
+
+    /** Gives the site keys ahead of time, so that a session can start on both paths. */
+    public void prepareKeys(long nowMs) {
+        if (!hasKeys()) {
+            sendNewKeys(Kind.KEYS, nowMs);
         }
     }
 
@@ -82,7 +105,7 @@ public final class CoordinatorEnd extends LinkEnd {
     public void sendFrame(byte[] frame, Delivery delivery, int linkBytesPerSecond, long nowMs) {
         if (delivery == Delivery.URGENT) {
             urgentSequence = frames.getSentCount();
-            replyAwaitedSinceMs = nowMs;
+            replyAwaitedSinceMs = nowMs + getSiteQueueMs();
         }
         super.sendFrame(frame, delivery, linkBytesPerSecond, nowMs);
     }
@@ -124,14 +147,14 @@ public final class CoordinatorEnd extends LinkEnd {
 
     @Override
     void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs) {
-        if (packet.kind() == Kind.OFFER || packet.kind() == Kind.CLOSE) {
+        if (OWN_KINDS.contains(packet.kind())) {
             throw new MalformedDataException("a site must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.START) {
             if (lateTestAtMs != NEVER) { // The response to that test and START are one round trip too.
                 timeout.addSample(Math.min(nowMs - lateTestAtMs, ResponseTimeout.INITIAL_MS));
             }
             startDatagrams(nowMs);
-        } else if (isDatagram && offeredAtMs != NEVER) {
+        } else if (isDatagram && packet.kind() == Kind.REQUEST && offeredAtMs != NEVER) {
             if (nowMs - offeredAtMs < ResponseTimeout.INITIAL_MS) {
                 timeout.addSample(nowMs - offeredAtMs);
             } else {
@@ -139,7 +162,13 @@ public final class CoordinatorEnd extends LinkEnd {
             }
             offeredAtMs = NEVER;
         }
+        addressValidUntilMs = isDatagram ? nowMs + SETUP_MS : addressValidUntilMs;
         if (hasDeliveredFrame) {
+            if (nowMs >= nextTickMs) {
+                previousTickByteCount = tickByteCount;
+                tickByteCount = 0;
+            }
+            tickByteCount += isDatagram ? packet.payload().length : 0;
             if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
                 timeout.addSample(nowMs - nextTickMs);
             }
@@ -148,8 +177,17 @@ public final class CoordinatorEnd extends LinkEnd {
                 replyAwaitedSinceMs = NEVER;
             }
         }
-        boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs());
+        boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs() - getSiteQueueMs());
         lossDetectedAtMs = isFrameLost ? Math.min(lossDetectedAtMs, nowMs) : NEVER;
+        if (sendsExtraCopy != loss.isLossy()) {
+            sendsExtraCopy = loss.isLossy();
+            writeStream(createControl(sendsExtraCopy ? Kind.LOSSY : Kind.CLEAN), nowMs);
+        }
+    }
+
+    @Override
+    boolean canReachPeer(long nowMs) {
+        return nowMs < addressValidUntilMs;
     }
 
     @Override
@@ -166,6 +204,16 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
         }
         nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private long getSiteQueueMs() {
+        return estimateQueueMs(Math.max(tickByteCount, previousTickByteCount));
+    }
+
+    private void sendNewKeys(Kind kind, long nowMs) {
+        byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
+        installKeys(new DatagramCodec(offer, true));
+        writeStream(new Packet(kind, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
     }
 
     private boolean isHeartbeatDue(long nowMs) {

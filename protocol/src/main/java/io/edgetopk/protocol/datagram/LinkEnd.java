@@ -31,6 +31,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** A missing frame may have been overtaken by this much, without being lost. */
     private static final long REORDERING_MS = 20;
 
+    /** How long a datagram can wait behind the others of its burst. */
+    private static final long MAX_BURST_MS = 200;
+
+    /** From the first frame of a session's set-up until its path has been tested. */
+    static final long SETUP_MS = 2000;
+
     /** The IP and UDP headers. */
     private static final int PACKET_HEADER_BYTES = 28;
 
@@ -50,10 +56,14 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     final FrameSequencer frames = new FrameSequencer();
     final ResponseTimeout timeout = new ResponseTimeout();
+    final LossEstimator loss = new LossEstimator();
     private final StreamCodec streamCodec = new StreamCodec();
     private @Nullable DatagramCodec datagramCodec;
     private Output output = new Output();
     private boolean usesDatagrams;
+
+    /** The coordinator decides it for both directions, because only a site sends enough datagrams to measure the loss. */
+    boolean sendsExtraCopy;
 
     private long gapDeadlineMs = NEVER;
     private long requestedAtMs;
@@ -74,6 +84,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     private double linkIdleAtMs = Double.NEGATIVE_INFINITY;
 
     private long lastSentMs;
+    private long setupEndMs = Long.MIN_VALUE;
 
     public final Output takeOutput() {
         Output taken = output;
@@ -101,14 +112,17 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
                 && packet.sequence() - frames.getAcknowledgedCount() < DatagramCodec.MAX_FRAMES_AHEAD;
         boolean isDatagram = usesDatagrams && fits && hasCapacity(nowMs);
         boolean isOnStream = !isDatagram || delivery == Delivery.STREAM || delivery == Delivery.PROBE;
-        if (usesDatagrams && fits) {
+        if (datagramCodec != null && fits) {
             frames.retainUntilAcknowledged(packet.sequence(), frame, nowMs).isOnStream = isOnStream;
         }
         if (isDatagram) {
             sendDatagram(packet, nowMs);
-            if (delivery == Delivery.URGENT && hasCapacity(nowMs)) {
-                sendDatagram(packet, nowMs);
-            }
+            int copyCount = (delivery == Delivery.URGENT ? 1 : 0) + (sendsExtraCopy && !isOnStream ? 1 : 0);
+            sendCopies(packet, copyCount, nowMs);
+        }
+        setupEndMs = delivery == Delivery.STREAM ? nowMs + SETUP_MS : setupEndMs;
+        if (!usesDatagrams && nowMs < setupEndMs && canReachPeer(nowMs)) {
+            sendBackupCopies(nowMs);
         }
         if (isOnStream) {
             writeStream(packet, nowMs);
@@ -154,8 +168,14 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             }
             resetRequests();
         }
+        boolean isNewest = codec.getHighestReceived() > highestReceived;
+        if (isNewest) {
+            loss.addPacket(codec.getHighestReceived() > highestReceived + 1);
+        } else {
+            loss.addReorderedPacket();
+        }
         handlePacket(packet, true, nowMs);
-        return codec.getHighestReceived() > highestReceived ? Receipt.NEWEST : Receipt.REORDERED;
+        return isNewest ? Receipt.NEWEST : Receipt.REORDERED;
     }
 
     /** Handles the end of the TLS connection. The driver then calls only the timer, until there is no deadline. */
@@ -176,7 +196,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
+        // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
+        int copyCount = unansweredRequestCount > 0 ? 2 : usesStream ? 1 : 0;
         requestByDatagram(nowMs);
+        sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);
         if (usesStream) {
             requestOnStream(nowMs);
@@ -192,6 +215,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns the unacknowledged frames that a request repeats, as they may be what the peer has missed. */
     abstract List<SentFrame> listFramesForRequest();
 
+    /** Returns true if this end knows an address at which a datagram may reach the peer. */
+    abstract boolean canReachPeer(long nowMs);
+
     /** Does what only this end does with an authentic packet. */
     abstract void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs);
 
@@ -200,6 +226,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             return NEVER;
         }
         return unansweredRequestCount > 0 ? nextRequestMs : Math.max(getMissingSinceMs(), nextRequestMs);
+    }
+
+    /** Returns how long a datagram can wait on the link in a tick of {@code byteCount} bytes. */
+    final long estimateQueueMs(long byteCount) {
+        return Math.min(MAX_BURST_MS, 1000 * byteCount / linkBytesPerSecond);
     }
 
     final long getLastSentMs() {
@@ -213,6 +244,10 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns true if the end of the TLS connection may be the timeout of a write, which the peer has not noticed. */
     final boolean mayHaveTimedOut() {
         return isStreamRequestPending || (usesDatagrams && isStreamUnanswered);
+    }
+
+    final boolean hasKeys() {
+        return datagramCodec != null;
     }
 
     final void installKeys(DatagramCodec codec) {
@@ -242,13 +277,13 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         requestedAtMs = nowMs;
         nextRequestMs = nowMs + timeout.getMs();
         unansweredRequestCount++;
-        repeatByDatagram(Kind.REQUEST, listFramesForRequest(), nowMs);
+        repeatByDatagram(Kind.REQUEST, removeFramesInFlight(listFramesForRequest(), nowMs), nowMs);
     }
 
     final void requestOnStream(long nowMs) {
         if (!isStreamRequestPending) {
             isStreamRequestPending = true;
-            repeatOnStream(Kind.REQUEST, listFramesForRequest(), nowMs);
+            repeatOnStream(Kind.REQUEST, removeFramesInFlight(listFramesForRequest(), nowMs), nowMs);
         }
     }
 
@@ -274,9 +309,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         frames.handlePacket(packet, output.receivedFrames());
         gapDeadlineMs = frames.hasGap() ? Math.min(gapDeadlineMs, nowMs + REORDERING_MS) : NEVER;
         if (packet.kind() == Kind.REQUEST && isDatagram) {
-            repeatByDatagram(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+            repeatByDatagram(Kind.RESPONSE, removeFramesInFlight(frames.listUnacknowledged(), nowMs), nowMs);
         } else if (packet.kind() == Kind.REQUEST) {
-            repeatOnStream(Kind.RESPONSE, frames.listUnacknowledged(), nowMs);
+            repeatOnStream(Kind.RESPONSE, removeFramesInFlight(frames.listUnacknowledged(), nowMs), nowMs);
         } else if (packet.kind() == Kind.STOP && usesDatagrams) {
             stopDatagrams(nowMs);
         }
@@ -286,13 +321,46 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         }
     }
 
-    private void resetRequests() {
+    /** A lost segment would delay a new session by TCP's timeout. Earlier frames go too, because delivery is in order. */
+    private void sendBackupCopies(long nowMs) {
+        for (SentFrame frame : frames.listUnacknowledged()) {
+            if (!frame.hasBackupCopy && hasCapacity(nowMs)) {
+                frame.hasBackupCopy = true;
+                sendDatagram(new Packet(Kind.DATA, frames.getReceivedCount(), frame.sequence, frame.bytes), nowMs);
+            }
+        }
+    }
+
+    private void sendCopies(Packet packet, int copyCount, long nowMs) {
+        for (int copy = 0; copy < copyCount && hasCapacity(nowMs); copy++) {
+            sendDatagram(packet, nowMs);
+        }
+    }
+
+    final void resetRequests() {
         unansweredRequestCount = 0;
         failedRequestCount = 0;
     }
 
     private long getMissingSinceMs() {
         return Math.min(gapDeadlineMs, getExpectationDeadlineMs());
+    }
+
+    /**
+     * Returns the first of {@code unacknowledged}, up to a datagram's bytes, and all that are older than a round trip. The rest of a
+     * long burst has not been missed yet, and repeating it on both paths would delay the next one.
+     */
+    private List<SentFrame> removeFramesInFlight(List<SentFrame> unacknowledged, long nowMs) {
+        int frameCount = 0;
+        long byteCount = 0;
+        for (SentFrame frame : unacknowledged) {
+            byteCount += frame.bytes.length;
+            if (byteCount > DatagramCodec.MAX_FRAME_BYTES && nowMs - frame.sentAtMs < timeout.getMs() + MAX_BURST_MS) {
+                break;
+            }
+            frameCount++;
+        }
+        return unacknowledged.subList(0, frameCount);
     }
 
     /** Sends at least one packet of {@code kind}, and as many of the frames as the link has capacity for. */

@@ -2,8 +2,10 @@ package io.edgetopk.protocol.message;
 
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -147,10 +149,11 @@ public sealed interface Message {
     /**
      * Leader to site: the rankings have changed.
      *
-     * @param streams one for each entry of {@code catalog} that the hello selects and the session lacks
+     * @param delta relative to the catalog of the session's previous update, or of its {@link Resume}
+     * @param streams one for each entry of the catalog that the hello selects and the session lacks
      * @param lastTickMs the time of the site's latest tick that the leader had received, or {@link #NO_TICK}
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long lastTickMs) implements Message {
+    record CatalogUpdate(CatalogDelta delta, List<StreamStart> streams, long lastTickMs) implements Message {
         public static final long NO_TICK = Long.MIN_VALUE;
 
         /**
@@ -158,10 +161,6 @@ public sealed interface Message {
          * creation, although the clocks differ by 2 s, it allows 2 s for that, and its log has times to within 1 s.
          */
         public static final long ADOPTION_WAIT_MS = 5000;
-
-        public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
-            this(catalog, streams, NO_TICK);
-        }
     }
 
     /**
@@ -294,6 +293,25 @@ public sealed interface Message {
      * @param leaderId the replica that does, or empty if none is known yet
      */
     record FollowerNotice(long term, String leaderId) implements Message {}
+
+    /**
+     * Follower to site: the leader is silent, so its successor may need the reports that the log lacks.
+     *
+     * @param sequences by ranking id, that of the site's last certificate which this replica has applied
+     */
+    record CopyRequest(SortedMap<Integer, Long> sequences) implements Message {}
+
+    /** Site to every follower, outside a session: the answer to a {@link CopyRequest}. Each ranking's copies are consecutive. */
+    record ReportCopies(int generation, List<ReportCopy> copies) implements Message {}
+
+    /**
+     * One certificate of a stream, in a form that depends on no session.
+     *
+     * @param baseDigest that of the certificate before it, as in {@link StreamStart}
+     * @param plans those that the certificate has adopted
+     */
+    record ReportCopy(
+            int rankingId, int streamNumber, long sequence, int baseDigest, List<Payload> plans, Payload diff) {}
 
     /**
      * Site to replica: makes TCP detect a link that was dropped silently. A site probes its idle links in turn, and

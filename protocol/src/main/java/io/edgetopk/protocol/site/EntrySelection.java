@@ -8,11 +8,9 @@ import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.site.CertificateBuilder.KeyBudget;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +36,11 @@ final class EntrySelection {
     /** Keys become dormant down to this fraction of the threshold, so that all sites take the same keys together. */
     private static final double DORMANCY_TARGET_FRACTION = 0.875;
 
-    /** The exact count of each of the draft's entries. */
+    /** The exact count of each of the draft's entries. That of a locator is the least bound that the site knows. */
     final long[] counts;
 
-    /** The indexes of the draft's entries that stay, and of those that become dormant. */
-    final BitSet retained = new BitSet();
-
-    final BitSet deactivated = new BitSet();
-    final List<KeyCount> addedKeys = new ArrayList<>();
+    final SelectedEntries entries;
+    final LocatorSelection locators;
     long raisedBorder;
 
     @Nullable
@@ -61,8 +56,6 @@ final class EntrySelection {
     private final DormantOffsets offsets;
     private final double minRetainedCount;
     private final long minBytesForDeferrableKey;
-    private int remainingCapacity;
-    private long remainingBytes;
 
     /**
      * Selects the entries of the next certificate.
@@ -76,6 +69,7 @@ final class EntrySelection {
             DormantOffsets offsets,
             Cut cut,
             LargeKeyFinder finder,
+            LocatorPolicy policy,
             KeyBudget budget,
             int reservedUnits) {
         long byteBudget = budget.reportBytes();
@@ -84,17 +78,43 @@ final class EntrySelection {
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
                 (draft.getPlannedBorder() - draft.getBorderNoise()));
-        counts = cut.getCounts(draft.getKeys());
-        remainingCapacity = draft.limits().capacity();
-        remainingBytes = byteBudget;
+        entries = new SelectedEntries(draft, byteBudget);
+        List<Key> keys = draft.getKeys();
+        counts = readNamedCounts(keys, cut);
         retainRequiredEntries();
         selectDeactivatedEntries(reservedUnits);
-        int maxNewKeys = (int) Math.max(0, Math.min(remainingCapacity, byteBudget / BYTES_PER_ADDED_COUNT + 1));
+        int maxNewKeys =
+                (int) Math.max(0, Math.min(entries.getRemainingCapacity(), byteBudget / BYTES_PER_ADDED_COUNT + 1));
         LargeKeyFinder.Result found = finder.find(draft, offsets, cut, counts, maxNewKeys, Math.max(0, byteBudget));
         grownDormantCount = found.grownDormantCount();
+        policy.observeLargestKeys(found.largest());
+        int[] locatorIndexes = IntStream.range(0, keys.size())
+                .filter(index -> keys.get(index).isLocator())
+                .toArray();
+        var located = new LocatedNames(
+                policy.getFunction(),
+                IntStream.of(locatorIndexes).mapToObj(keys::get).toList(),
+                cut,
+                found.largest(),
+                offsets);
+        locators = new LocatorSelection(draft, entries, policy, locatorIndexes, located);
+        locators.addRequestedNames();
         reactivateKeys(found.exceedingKeys());
         selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
+        locators.addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes()));
+        locators.completeCounts(counts);
+    }
+
+    /** Returns the count of each name in {@code keys}, and 0 for each locator. */
+    private static long[] readNamedCounts(List<Key> keys, Cut cut) {
+        long[] namedCounts =
+                cut.getCounts(keys.stream().filter(key -> !key.isLocator()).toList());
+        long[] allCounts = new long[keys.size()];
+        for (int index = 0, position = 0; index < allCounts.length; index++) {
+            allCounts[index] = keys.get(index).isLocator() ? 0 : namedCounts[position++];
+        }
+        return allCounts;
     }
 
     /** A dormant key that a plan has named gets its entry even if a later plan has released it. */
@@ -102,7 +122,7 @@ final class EntrySelection {
         for (int index = 0; index < counts.length; index++) {
             Entry entry = draft.entries().get(index);
             if (entry.isWatched() || (!entry.isReported() && offsets.find(entry.key()) != DormantOffsets.NONE)) {
-                retain(index);
+                entries.retain(index);
             }
         }
     }
@@ -115,13 +135,15 @@ final class EntrySelection {
         int excessUnits = draft.getCapacityUnits() > maxUnits
                 ? draft.getCapacityUnits() - (int) (DORMANCY_TARGET_FRACTION * maxUnits)
                 : 0;
-        for (int index = retained.nextClearBit(0);
+        for (int index = entries.retained.nextClearBit(0);
                 threshold > 0 && index < counts.length;
-                index = retained.nextClearBit(index + 1)) {
+                index = entries.retained.nextClearBit(index + 1)) {
             Entry entry = draft.entries().get(index);
             boolean isSurplus = excessUnits > 0 && isNearBorder(index) && isInactive(entry, counts[index]);
-            if (entry.isReported() && (isSurplus || entry.getRule().isDormant())) {
-                deactivated.set(index);
+            if (entry.isReported()
+                    && !entry.key().isLocator()
+                    && (isSurplus || entry.getRule().isDormant())) {
+                entries.deactivated.set(index);
                 excessUnits -= Limits.getCapacityUnits(entry.key());
             }
         }
@@ -134,33 +156,30 @@ final class EntrySelection {
 
     private void reactivateKeys(List<KeyCount> exceedingKeys) {
         for (KeyCount key : exceedingKeys) {
-            if (!tryAdd(key)) {
+            if (!entries.tryAdd(key)) {
                 dormantExcess = Math.max(dormantExcess, key.count() - offsets.find(key.key()));
             }
         }
     }
 
     private void selectLargestKeys(LargestKeys largest, int maxLargeKeys) {
-        Map<Key, Integer> indexes = new HashMap<>(2 * counts.length);
-        draft.getKeys().forEach(key -> indexes.put(key, indexes.size()));
         List<KeyCount> keys = new ArrayList<>(largest.keys());
         if (!largest.tiesInKeyOrder()) {
             // The order of ties is arbitrary, and one that displaced a tracked key would be sent for nothing.
             keys.sort(Comparator.comparingLong(KeyCount::count)
                     .reversed()
-                    .thenComparing(key -> !indexes.containsKey(key.key())));
+                    .thenComparing(key -> locators.findEntryIndex(key.key()) == null));
         }
         // The store's bound on the omitted counts can exceed the total.
         long omittedCount = Math.min(largest.maxOmittedCount(), draft.coverage().total());
         KeyCount last = null;
         int remainingKeys = maxLargeKeys;
         for (KeyCount key : keys) {
-            Integer index = indexes.get(key.key());
             boolean isDeferred = remainingKeys-- == 0
-                    || (index == null && isDeferrable(key) && remainingBytes <= minBytesForDeferrableKey);
-            if (key.count() <= draft.getPlannedBorder()
-                    || isDeferred
-                    || !(index == null ? tryAdd(key) : tryRetain(index))) {
+                    || (isDeferrable(key)
+                            && entries.getRemainingBytes() <= minBytesForDeferrableKey
+                            && locators.findEntryIndex(key.key()) == null);
+            if (key.count() <= draft.getPlannedBorder() || isDeferred || !locators.tryTrack(key)) {
                 omittedCount = key.count();
                 hasDeferredKeys = isDeferred && dormantExcess == 0;
                 break;
@@ -175,11 +194,14 @@ final class EntrySelection {
 
     /** The border covers the remaining entries, so each of them may stay or go. */
     private void retainKeysNearBorder() {
-        for (int index = retained.nextClearBit(0); index < counts.length; index = retained.nextClearBit(index + 1)) {
+        for (int index = entries.retained.nextClearBit(0);
+                index < counts.length;
+                index = entries.retained.nextClearBit(index + 1)) {
             if (isNearBorder(index)) {
-                tryRetain(index);
+                entries.tryRetain(index);
             }
         }
+        locators.retainLocatorsAbove(minRetainedCount);
     }
 
     private boolean isDeferrable(KeyCount key) {
@@ -188,29 +210,5 @@ final class EntrySelection {
 
     private boolean isNearBorder(int index) {
         return counts[index] > minRetainedCount;
-    }
-
-    private boolean tryAdd(KeyCount key) {
-        if (Limits.getCapacityUnits(key.key()) > remainingCapacity || remainingBytes <= 0) {
-            return false;
-        }
-        remainingCapacity -= Limits.getCapacityUnits(key.key());
-        remainingBytes -= key.key().getLength() + BYTES_PER_ADDED_COUNT;
-        return addedKeys.add(key);
-    }
-
-    /** Returns true if the entry stays or becomes dormant. */
-    private boolean tryRetain(int index) {
-        if (!retained.get(index)
-                && !deactivated.get(index)
-                && Limits.getCapacityUnits(draft.getKeys().get(index)) <= remainingCapacity) {
-            retain(index);
-        }
-        return retained.get(index) || deactivated.get(index);
-    }
-
-    private void retain(int index) {
-        retained.set(index);
-        remainingCapacity -= Limits.getCapacityUnits(draft.entries().get(index).key());
     }
 }

@@ -70,6 +70,9 @@ final class RankingReporter {
 
     private boolean hasUnsentPart;
     private boolean hasUrgentPlan;
+    /** False until the session's first plan. A certificate under older rules, or none, would leave the ranking unproved for all sites. */
+    private boolean hasPlan;
+
     private long builtAtMs = Long.MIN_VALUE;
     private double compressionRatio = INITIAL_COMPRESSION_RATIO;
 
@@ -77,6 +80,7 @@ final class RankingReporter {
     RankingReporter(
             int index,
             RankingCatalog.Entry ranking,
+            long clusterId,
             StreamStart start,
             RankingStream stream,
             CutSchedule cuts,
@@ -92,7 +96,7 @@ final class RankingReporter {
         this.listener = listener;
         this.ranking = ranking;
         minWindowStartMs = start.minWindowStartMs();
-        builder = new CertificateBuilder(stream.certificates.getLatest());
+        builder = new CertificateBuilder(stream.certificates.getLatest(), clusterId);
     }
 
     void handleTick(Tick tick, long nowMs) {
@@ -109,9 +113,10 @@ final class RankingReporter {
 
     /** Returns true if the plan is urgent. */
     boolean handlePlan(Payload encodedPlan, long nowMs) {
-        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(nowMs));
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
+        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(isUrgent, nowMs));
         pendingPlans.add(encodedPlan);
+        hasPlan = true;
         hasUrgentPlan |= isUrgent;
         return isUrgent;
     }
@@ -149,7 +154,7 @@ final class RankingReporter {
 
     /** Returns when the next certificate is due: for a tick or an urgent plan at once, and for waiting keys when the link is idle. */
     long getNextDeadlineMs() {
-        if (stream.isBusy || hasUnsentPart || scheduler.isChannelFull(index)) {
+        if (!hasPlan || stream.isBusy || hasUnsentPart || scheduler.isChannelFull(index)) {
             return Long.MAX_VALUE;
         } else if (pendingTick != null || (hasUrgentPlan && cut != null)) {
             return builtAtMs;
@@ -252,7 +257,7 @@ final class RankingReporter {
         if (isClosed) {
             return;
         }
-        stream.certificates.append(result.certificate());
+        stream.certificates.appendReport(ranking.id(), request.plans(), result);
         hasWaitingKeys = result.hasWaitingKeys();
         hasUnsentPart = true;
         builtAtMs = nowMs;

@@ -58,6 +58,7 @@ public final class SiteProtocol implements LinkProtocol {
 
     private final LeaderLocator locator;
     private final IngestGate gate;
+    private final CopyResponder copyResponder;
 
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
@@ -82,6 +83,7 @@ public final class SiteProtocol implements LinkProtocol {
 
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log);
+        copyResponder = new CopyResponder(settings.linkBytesPerSecond());
         retainedCountsIds = log.getRegistration()
                 .map(saved -> saved.findRetainedCountsIds(settings.labels()))
                 .orElse(Set.of());
@@ -124,9 +126,9 @@ public final class SiteProtocol implements LinkProtocol {
     }
 
     /** {@code relayed} is true if the link leads to {@code replicaId}, the leader, through a follower. */
-    public Output handleConnected(long linkId, String replicaId, boolean relayed) {
+    public Output handleConnected(long linkId, String replicaId, boolean relayed, long nowMs) {
         Output output = Output.create();
-        locator.addLink(linkId, replicaId, relayed);
+        locator.addLink(linkId, replicaId, relayed, nowMs);
         sendHellos(List.of(linkId), output);
         return output;
     }
@@ -294,6 +296,8 @@ public final class SiteProtocol implements LinkProtocol {
             mergeReplyListener.accept(reply);
         } else if (message instanceof FollowerNotice notice) {
             locator.handleFollowerNotice(linkId, notice, nowMs);
+        } else if (message instanceof Message.CopyRequest request) {
+            sendReportCopies(request, nowMs, output);
         } else if (message instanceof Probe) {
             probeAllLinks(nowMs, output);
         } else if (message instanceof ForkCheck check) {
@@ -396,11 +400,11 @@ public final class SiteProtocol implements LinkProtocol {
                 saved.generation(),
                 saved.diverged(),
                 saved.versionEra(),
-                update.catalog(),
+                update.delta().applyTo(saved.catalog()),
                 saved.labels(),
                 saved.retainedCountsIds());
         RankingCatalog counted = received.getReportedRankings();
-        if (saved.catalog().isNewerThan(update.catalog())
+        if (saved.catalog().isNewerThan(received.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
             closeReporter();
             sendHellos(List.of(linkId), output);
@@ -495,6 +499,15 @@ public final class SiteProtocol implements LinkProtocol {
             locator.followLeader(linkId, 0, 0, false, nowMs);
             sendForkCheck(linkId, output);
         }
+    }
+
+    /** Any follower may win the election, and the request of one may be lost. */
+    private void sendReportCopies(Message.CopyRequest request, long nowMs, Output output) {
+        log.getRegistration()
+                .flatMap(saved -> copyResponder.respond(request, streams, saved.generation(), nowMs))
+                .ifPresent(copies -> locator.getDirectLinkIds().stream()
+                        .filter(linkId -> !locator.isLeaderLink(linkId))
+                        .forEach(linkId -> send(linkId, copies, Delivery.STREAM, output)));
     }
 
     /** A refused process may have saved events while it could not reach the leader. */

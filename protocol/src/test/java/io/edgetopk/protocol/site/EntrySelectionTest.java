@@ -24,23 +24,24 @@ class EntrySelectionTest {
     void addsKeysUntilBudgetIsSpent() {
         addKeys(2000, 4000);
         EntrySelection selection = select(new Limits(0, Limits.MAX_CAPACITY, false));
-        assertThat(selection.addedKeys).hasSize(10);
+        assertThat(selection.entries.addedKeys).hasSize(10);
         assertThat(selection.raisedBorder).isEqualTo(1);
-        assertThat(selection.tieKey).isEqualTo(selection.addedKeys.get(9).key());
+        assertThat(selection.tieKey)
+                .isEqualTo(selection.entries.addedKeys.get(9).key());
     }
 
     @Test
     void leavesBorderWhenAllKeysFit() {
         addKeys(2000, 10);
         EntrySelection selection = select(new Limits(0, 2000, false));
-        assertThat(selection.addedKeys).hasSize(2000);
+        assertThat(selection.entries.addedKeys).hasSize(2000);
         assertThat(selection.raisedBorder).isZero();
     }
 
     @Test
     void longKeyTakesMoreCapacity() {
         addKeys(5, 4000);
-        assertThat(select(new Limits(0, 70, false)).addedKeys).hasSize(2);
+        assertThat(select(new Limits(0, 70, false)).entries.addedKeys).hasSize(2);
     }
 
     @ParameterizedTest
@@ -52,7 +53,7 @@ class EntrySelectionTest {
 
         EntrySelection selection = select(new Limits(borderShare, 2000, false), 1000);
 
-        assertThat(selection.addedKeys).hasSize(expectedKeyCount);
+        assertThat(selection.entries.addedKeys).hasSize(expectedKeyCount);
         assertThat(selection.hasDeferredKeys).isEqualTo(expectsDeferral);
         assertThat(selection.raisedBorder).isEqualTo(expectsDeferral ? count : 0);
     }
@@ -72,11 +73,14 @@ class EntrySelectionTest {
         Certificate draft = Certificate.EMPTY
                 .adopt(new Plan(true, limits, List.of(), List.of()))
                 .advanceTo(cut.getCoverage(), 0);
+        var policy = new LocatorPolicy(1);
+        policy.startReport(draft, false, Long.MAX_VALUE);
         return new EntrySelection(
                 draft,
                 DormantOffsets.EMPTY,
                 cut,
                 new LargeKeyFinder(),
+                policy,
                 new CertificateBuilder.KeyBudget(BYTE_BUDGET, deferrableBytes, BYTE_BUDGET),
                 0);
     }

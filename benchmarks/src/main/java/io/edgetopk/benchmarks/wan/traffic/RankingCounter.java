@@ -9,14 +9,20 @@ import java.util.Optional;
 
 /** One ranking at one site: the snapshots at which its panes start, and its latest cuts. */
 public final class RankingCounter {
-    /** An answer can be checked until its site has sealed this many further cuts. */
-    private static final int RETAINED_CUT_COUNT = 16;
+
+    private static final long INDEXING_MS = 1000;
 
     private record Pane(long startMs, CountSnapshot countsBefore) {}
 
     final Traffic traffic;
     final ProjectionCounter counter;
     final CountSnapshot origin;
+
+    /** When the site last moved counts of this ranking from memory to a run. */
+    long spilledAtEpochMs = Long.MIN_VALUE;
+
+    /** If the site had spilled before, it may have no index of locators when the ranking starts. */
+    long lateStartEpochMs = Long.MIN_VALUE;
 
     private final Window window;
     private final long first;
@@ -55,6 +61,13 @@ public final class RankingCounter {
     /** Returns how many searches went so low that a real site could have found keys that are not modelled. */
     public long getTruncatedSearchCount() {
         return truncatedSearchCount;
+    }
+
+    /** A site that has spilled builds its index of locators anew for a new ranking or period, which takes a tick. */
+    boolean findsLocators(long startMs, long nowEpochMs) {
+        boolean hasSiteSpilled = Math.max(spilledAtEpochMs, lateStartEpochMs) > Long.MIN_VALUE;
+        return spilledAtEpochMs <= startMs
+                && !(hasSiteSpilled && nowEpochMs - INDEXING_MS < Math.max(startMs, lateStartEpochMs));
     }
 
     void recordSearch(long threshold, long bound, long total) {
@@ -114,7 +127,7 @@ public final class RankingCounter {
                 windowEndMs,
                 List.of());
         cuts.addFirst(new ModelledCut(this, coverage, start, end, cuts.peekFirst(), nowEpochMs));
-        if (cuts.size() > RETAINED_CUT_COUNT) {
+        if (cuts.size() > traffic.getRetainedCutCount()) {
             cuts.removeLast();
         }
         return cuts.getFirst();

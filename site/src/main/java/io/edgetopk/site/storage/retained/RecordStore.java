@@ -77,6 +77,11 @@ final class RecordStore implements Closeable {
         updateStatistics();
     }
 
+    /** Returns the hash of the log's keys, which also partitions the dictionaries. */
+    KeyHasher getHasher() {
+        return hasher;
+    }
+
     RetentionStatistics getStatistics() {
         return statistics;
     }
