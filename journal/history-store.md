@@ -64,3 +64,21 @@ Only dropping data would leave room, and without the watermarks a stored answer 
 Release 0.3 stores the answer that stood at the whole minute, and 0.2 the first one after it. `RollingUpgradeIT` found that replicas of
 the two then gave different answers to one query, and `ReleasedDirectoryIT` that replaying an old log added points. The first guess was
 that the second test was too strict. The cause of both was that the rule changed with the build, and it now changes with the feature level.
+
+## 4,000 sites
+
+`HistoryBenchmark DIRECTORY 2 4000 1`, one run each at a load average of 45 to 75 on 32 cores. A day has 19.1 MB before and after, so 30 days of six
+rankings take 3.4 GB. The watermarks are nearly all of it.
+
+| | Answer at a time, ms | One key over a day, ms | Adding to a full hour, ms |
+|---|---|---|---|
+| Format version 2 | 35 | 244 | 225 |
+| Version 3 | 44 | 25 | 145 |
+
+A key's history inflated every hour's sites, only to count those that lack events. Version 3 stores that count, and the sites in a section of their own.
+
+Reading or adding one answer built an object for each site of all 60. I expected that to be the cost, and kept the sites as series of numbers. It saved
+a third of an addition and nothing of a read, which leaves Deflate and the varints. At half of a full hour on average, adding takes 0.7% of a core for
+4,000 x 6, so I stopped there.
+
+Each open dashboard asks for the same stored answer once a minute, and 1,000 of them would take both reading threads for 20 s. Equal queries that have not started now share one result.
