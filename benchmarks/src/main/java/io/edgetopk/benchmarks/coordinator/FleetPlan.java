@@ -77,13 +77,14 @@ record FleetPlan(
     }
 
     /** Samples the history of the sites of {@code isLocalThread}. {@code listener} is told of each cut. */
-    Traffic createTraffic(IntPredicate isLocalThread, TrafficSpec.CutListener listener) {
+    Traffic createTraffic(IntPredicate isLocalThread, TrafficSpec.CutListener listener, int retainedCutCount) {
         var spec = new TrafficSpec();
         spec.siteCount = siteCount;
         spec.modelledObjectCount = modelledObjectCount;
         spec.samplerCount = countThreads();
         spec.isSamplerUsed = isLocalThread;
         spec.cutListener = listener;
+        spec.retainedCutCount = retainedCutCount;
         spec.followsSearchThreshold = false;
         spec.flashStartSeconds = Objects.requireNonNullElse(flashStartSeconds, 0);
         spec.kind = flashStartSeconds != null ? WorkloadKind.MIXED : WorkloadKind.DRIFTING;

@@ -48,7 +48,7 @@ final class RunChecker {
                     "the plan has processCount=" + plan.processCount() + ", but there are cut files=" + cutFiles);
         }
         this.plan = plan;
-        traffic = plan.createTraffic(thread -> true, TrafficSpec.CutListener.NONE);
+        traffic = plan.createTraffic(thread -> true, TrafficSpec.CutListener.NONE, Integer.MAX_VALUE);
         cutsByThread = Stream.<Deque<SealedCut>>generate(ArrayDeque::new)
                 .limit(plan.countThreads())
                 .toList();
@@ -135,6 +135,13 @@ final class RunChecker {
         AnswerChecker checker = checkers.computeIfAbsent(name, unused -> new AnswerChecker(traffic, name));
         checker.check(convertAnswer(answer), traffic.toRunSeconds(answer.asOf().toEpochMilli()));
         checkedCount++;
+        for (TopK.Site site : answer.sites()) {
+            traffic.getSites()
+                    .get(Traffic.getSiteIndex(site.id()))
+                    .findRanking(name)
+                    .orElseThrow()
+                    .releaseCutsBefore(site.watermark());
+        }
         double nowSeconds = traffic.toRunSeconds(received.epochMs());
         if (!delays.containsKey(name) && AnswerRecorder.isLiveAtAllSites(answer, plan.siteCount())) {
             var sites = new BitSet();

@@ -35,7 +35,7 @@ final class SiteFleet implements AutoCloseable {
     SiteFleet(FleetPlan plan, int processIndex, Path tlsDirectory, Path cutFile) throws IOException {
         isLocalThread = thread -> thread / plan.threadsPerProcess() == processIndex;
         cuts = new CutRecorder(cutFile, processIndex);
-        traffic = plan.createTraffic(isLocalThread, cuts);
+        traffic = plan.createTraffic(isLocalThread, cuts, /* retainedCutCount= */ 1);
         threads = Stream.generate(() -> new EventLoops("sites", 1))
                 .limit(plan.threadsPerProcess())
                 .toList();

@@ -54,6 +54,13 @@ public final class RankingCounter {
                 .findFirst();
     }
 
+    /** Drops the cuts below {@code watermark}, except the latest. */
+    public synchronized void releaseCutsBefore(long watermark) {
+        while (cuts.size() > 1 && cuts.getLast().getWatermark() < watermark) {
+            cuts.removeLast();
+        }
+    }
+
     public long getSearchCount() {
         return searchCount;
     }
