@@ -132,7 +132,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
             var stamp = new Stamp(term, monotonicMs, epochMs);
-            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs));
+            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), MonotonicClock.getNowMs());
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);
@@ -278,15 +278,18 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     private void submitStep(LongFunction<Output> step) {
-        thread.execute(() -> runStep(step));
+        long queuedAtMs = MonotonicClock.getNowMs();
+        thread.execute(() -> runStep(step, queuedAtMs));
     }
 
-    private void runStep(LongFunction<Output> step) {
+    private void runStep(LongFunction<Output> step, long queuedAtMs) {
         if (hasFailed) {
             return;
         }
         try {
-            performOutput(step.apply(MonotonicClock.getNowMs()));
+            long nowMs = MonotonicClock.getNowMs();
+            protocol.setQueueDelayMs(Math.max(0, nowMs - queuedAtMs));
+            performOutput(step.apply(nowMs));
             armTimer();
         } catch (RuntimeException | Error e) {
             handleFatalError(e);
@@ -339,14 +342,15 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         }
         timerDeadlineMs = deadlineMs;
         long nowMs = MonotonicClock.getNowMs();
+        long dueMs = Math.max(deadlineMs, nowMs);
         timer = deadlineMs == Long.MAX_VALUE
                 ? null
-                : thread.schedule(this::handleTimer, Math.max(deadlineMs, nowMs) - nowMs, TimeUnit.MILLISECONDS);
+                : thread.schedule(() -> handleTimer(dueMs), dueMs - nowMs, TimeUnit.MILLISECONDS);
     }
 
-    private void handleTimer() {
+    private void handleTimer(long dueMs) {
         timerDeadlineMs = Long.MAX_VALUE;
-        runStep(protocol::handleTimer);
+        runStep(protocol::handleTimer, dueMs);
     }
 
     private void publishState(long logIndex, @Nullable Stamp stamp, Map<String, RankingTrend> restoredTrends) {

@@ -115,6 +115,16 @@ public final class CoordinatorProtocol implements LinkProtocol {
         this.runner = runner;
     }
 
+    /**
+     * States how long the next frame or timer has waited for the protocol's thread, which handles them in order. A busy leader would
+     * otherwise take its own delay for the sites', and add their timeouts and schedules to its load.
+     */
+    public void setQueueDelayMs(long delayMs) {
+        if (leader != null) {
+            leader.setQueueDelayMs(delayMs);
+        }
+    }
+
     public Output handleConnected(long linkId, String authenticatedSiteId, long nowMs) {
         siteIds.put(linkId, authenticatedSiteId);
         return Output.create();

@@ -37,6 +37,7 @@ public final class CoordinatorNode extends Node {
     /** Starts a process that restores the saved snapshot and replays the log from there. */
     public void start(CoordinatorSettings settings) {
         this.settings = settings;
+        getHost().setListening(true);
         driver = new CoordinatorDriver(cluster, this, startProcess(), new CoordinatorProtocol(settings));
         if (savedSnapshot != null) {
             driver.restoreSnapshot(savedSnapshot);
@@ -46,6 +47,7 @@ public final class CoordinatorNode extends Node {
     @Override
     public void kill(boolean powerLoss) {
         super.kill(powerLoss);
+        getHost().setListening(false);
         cluster.getLog().handleResignation(this);
     }
 

@@ -23,6 +23,7 @@ public final class Host {
     private boolean poweredOn = true;
     private long uplinkIdleUs;
     private long downlinkIdleUs;
+    private boolean isListening;
     private boolean hasUsedBulkLane;
     private long lostBulkFrameUs = Long.MIN_VALUE;
 
@@ -95,6 +96,15 @@ public final class Host {
 
     public void powerOn() {
         poweredOn = true;
+    }
+
+    /** Sets whether a coordinator's process has the UDP port, and so answers the datagrams of its predecessor's links. */
+    public void setListening(boolean newIsListening) {
+        isListening = newIsListening;
+    }
+
+    boolean isListening() {
+        return isListening;
     }
 
     /** Returns whether a link of this site has carried a bulk frame, in either direction. */

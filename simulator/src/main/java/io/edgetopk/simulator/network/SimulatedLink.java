@@ -59,7 +59,12 @@ public final class SimulatedLink {
         }
         timer = new DeadlineTimer(process, () -> callEnd(end::handleTimer));
         peerAddress = socket.getRoute().destination().getAddress();
-        socket.setDatagramListener((datagram, source) -> process.execute(() -> handleDatagram(datagram, source)));
+        socket.setDatagramListener((datagram, source) -> {
+            if (!process.isAlive() && socket.getRoute().source().isListening()) {
+                socket.sendDatagram(new byte[TEST_REQUEST_BYTES], source);
+            }
+            process.execute(() -> handleDatagram(datagram, source));
+        });
     }
 
     /** Returns the listener that the socket must be opened with. */

@@ -113,6 +113,11 @@ final class ScriptedCluster {
         stores.set(siteIndex, startSite(getSite(siteIndex), disk));
     }
 
+    void restartCoordinator() {
+        coordinator.kill(/* powerLoss= */ false);
+        coordinator.start(coordinator.getSettings());
+    }
+
     void setCommitLatencyUs(long commitLatencyUs) {
         this.commitLatencyUs = commitLatencyUs;
     }

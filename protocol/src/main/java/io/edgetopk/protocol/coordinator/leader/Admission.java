@@ -134,7 +134,7 @@ final class Admission {
         return openingCounts.containsKey(ProcessId.of(link));
     }
 
-    /** Returns the link of the {@link Open} that has just been committed, if it gets the session. */
+    /** Judges the link of the oldest {@link Open}, which must be committed, and returns it if it gets the session. */
     Optional<SiteLink> completeOpen(Map<Long, SiteLink> links, long nowMs, Output output) {
         SiteLink link = openingLinks.removeFirst();
         boolean hasLaterHello =

@@ -59,15 +59,15 @@ final class DelayMonitor {
         this.schedule = schedule;
     }
 
-    void handleReport(Session session, NextCertificate next, boolean isBulk, long nowMs) {
+    void handleReport(Session session, NextCertificate next, boolean isBulk, long arrivedAtMs) {
         Cuts cuts = session.getCuts(next.rankingId());
         if (next.sealedAtMs() > cuts.receivedMs && cuts.receivedMs != RankedSite.UNKNOWN_TIME) {
             long usualArrivalMs = cuts.receivedMs + schedule.getTickMs() + getRoundTripMs(session);
             long linkMs = session.getTickAgeMs() - getRoundTripMs(session);
             cuts.recordExcess(Cause.LINK, linkMs);
             // The frame of a tick is not delayed by the reads of its cuts, so the rest is the site's.
-            cuts.recordExcess(isBulk ? Cause.LINK : Cause.SITE, nowMs - usualArrivalMs - (isBulk ? 0 : linkMs));
-            cuts.proposalDueMs = Math.max(nowMs, next.sealedAtMs() + schedule.getReportTimeoutMs());
+            cuts.recordExcess(isBulk ? Cause.LINK : Cause.SITE, arrivedAtMs - usualArrivalMs - (isBulk ? 0 : linkMs));
+            cuts.proposalDueMs = Math.max(arrivedAtMs, next.sealedAtMs() + schedule.getReportTimeoutMs());
         }
         cuts.receivedMs = next.sealedAtMs();
     }

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
@@ -61,6 +62,9 @@ public final class Leader {
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
+    /** The driver publishes and sends between steps, and each session's schedule must state the time at which it is sent. */
+    private static final int MAX_OPENS_PER_STEP = 64;
+
     private static final String OTHER_LABELS = "another process of the site has registered other labels";
 
     /** What every session has told its site. When the state's differs, all sessions start again. */
@@ -91,6 +95,10 @@ public final class Leader {
     private RankingCatalog announcedCatalog;
     private boolean hasCommittedBatch;
     private long nextScanMs;
+    private long queueDelayMs;
+
+    /** The links whose {@link Open} is committed and that {@link Admission} has not judged yet. */
+    private int committedOpenCount;
 
     /** A lower bound on when each session was last heard. */
     private long minHeardAtMs = Long.MIN_VALUE;
@@ -133,7 +141,15 @@ public final class Leader {
                 schedule.getTickMs(), entryCount, watchedKeyCount, plans.getRoundCount(), plans.getPlanCount());
     }
 
+    /** See {@link CoordinatorProtocol#setQueueDelayMs}. */
+    public void setQueueDelayMs(long delayMs) {
+        queueDelayMs = delayMs;
+    }
+
     public long getNextDeadlineMs() {
+        if (committedOpenCount > 0) {
+            return schedule.getCurrentTickMs(); // It has passed.
+        }
         return publishingSinceMs.orElse(Math.min(
                 Math.min(Math.min(nextScanMs, getRecoveryDeadlineMs()), schedule.getNextTickMs()),
                 Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
@@ -278,6 +294,7 @@ public final class Leader {
         if (nowMs >= getRecoveryDeadlineMs()) {
             recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
         }
+        openSessions(nowMs, output);
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
         if (nowMs >= nextScanMs) {
@@ -302,7 +319,8 @@ public final class Leader {
             return;
         }
         startTickIfDue(nowMs, output);
-        session.handleReport(report, nowMs);
+        long arrivedAtMs = nowMs - queueDelayMs;
+        session.handleReport(report, arrivedAtMs);
         boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
         long proposeByMs = getLateTimeMs(nowMs);
         List<NextCertificate> certificates =
@@ -323,15 +341,15 @@ public final class Leader {
                     proposeByMs = Math.min(proposeByMs, getLateTimeMs(nowMs));
                 }
                 batcher.verifyBy(rankingId, proposeByMs);
-                delays.handleReport(session, certificates.get(index), bulkTickTimeMs.isPresent(), nowMs);
+                delays.handleReport(session, certificates.get(index), bulkTickTimeMs.isPresent(), arrivedAtMs);
             }
         }
         if (report.status() != null) {
             batcher.add(
-                    new SetStatus(siteId, ClockOffsets.removeDelay(report.status(), nowMs - session.getReportedAtMs())),
+                    new SetStatus(siteId, ClockOffsets.removeDelay(report.status(), arrivedAtMs - session.getReportedAtMs())),
                     proposeByMs);
         }
-        reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
+        reachability.handleReport(session, getNextTickMs(session), proposeByMs, arrivedAtMs);
         renewHolder(session, nowMs);
     }
 
@@ -373,7 +391,7 @@ public final class Leader {
         plans.handleCommitted(batch.updates(), sessions, batcher, nowMs);
         for (Update update : batch.updates()) {
             if (update instanceof Open) {
-                admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+                committedOpenCount++;
                 Session session = sessions.get(update.siteId());
                 if (session != null && !hasRegisteredLabels(session.getLink())) {
                     closeSession(update.siteId(), OTHER_LABELS, output);
@@ -383,6 +401,14 @@ public final class Leader {
             } else if (update instanceof Certify certify) {
                 delays.handleCommitted(certify, sessions.get(update.siteId()), nowMs);
             }
+        }
+        openSessions(nowMs, output);
+    }
+
+    private void openSessions(long nowMs, Output output) {
+        for (int count = Math.min(committedOpenCount, MAX_OPENS_PER_STEP); count > 0; count--) {
+            committedOpenCount--;
+            admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
         }
     }
 
@@ -408,6 +434,7 @@ public final class Leader {
         Session session =
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
         sessions.put(link.siteId(), session);
+        reachability.handleSession(link.siteId(), nowMs);
         renewHolder(session, nowMs);
         session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
         plans.startSession(session, nowMs, output);
@@ -446,11 +473,12 @@ public final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
+        long readUntilMs = nowMs - queueDelayMs;
         reachability
-                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs)
+                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), readUntilMs)
                 .forEach(plans::stopAwaiting);
-        if (nowMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
-            closeSilentSessions(nowMs, output);
+        if (readUntilMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
+            closeSilentSessions(readUntilMs, output);
         }
         for (SiteLink link : admission.getWaitingLinks()) {
             // A waiting link can be dead, so its old hello must not displace another link of its process.

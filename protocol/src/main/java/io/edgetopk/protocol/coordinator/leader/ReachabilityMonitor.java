@@ -21,7 +21,7 @@ final class ReachabilityMonitor {
     /** From a timeout to the answer without that site: a scan, a collection of updates and a commit. */
     private static final long PUBLICATION_MS = 300;
 
-    private record Expectation(long dueMs, long roundTripMs) {}
+    private record Expectation(long dueMs, long roundTripMs, boolean isInherited) {}
 
     private final Batcher batcher;
     private final Map<String, Expectation> reachableSites = new LinkedHashMap<>();
@@ -38,9 +38,16 @@ final class ReachabilityMonitor {
         minDueMs = Math.min(minDueMs, nowMs);
         for (SiteRecord site : sites) {
             if (site.isReachable()) {
-                reachableSites.put(site.id, new Expectation(nowMs, TIMEOUT_MS));
+                reachableSites.put(site.id, new Expectation(nowMs, TIMEOUT_MS, /* isInherited= */ true));
             }
         }
+    }
+
+    /** A site cannot report before its first session of the term, which can follow thousands of others. */
+    void handleSession(String siteId, long nowMs) {
+        reachableSites.computeIfPresent(
+                siteId,
+                (id, old) -> old.isInherited() ? new Expectation(nowMs, TIMEOUT_MS, /* isInherited= */ false) : old);
     }
 
     boolean isReachable(String siteId) {
@@ -51,7 +58,7 @@ final class ReachabilityMonitor {
     void handleReport(Session session, long dueMs, long proposeByMs, long nowMs) {
         String siteId = session.getSiteId();
         Expectation expectation =
-                new Expectation(dueMs, session.getRoundTripMs().orElse(TIMEOUT_MS));
+                new Expectation(dueMs, session.getRoundTripMs().orElse(TIMEOUT_MS), /* isInherited= */ false);
         minDueMs = Math.min(minDueMs, dueMs);
         if (nowMs - dueMs < UNPROVED_TIMEOUT_MS && reachableSites.put(siteId, expectation) == null) {
             batcher.add(new SetReachable(siteId, true), proposeByMs);
