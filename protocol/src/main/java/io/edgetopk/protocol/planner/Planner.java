@@ -90,6 +90,7 @@ public final class Planner {
     private Targets targets = Targets.NONE;
     private final ExpirySchedule expiries = new ExpirySchedule();
     private State state = State.MONITORING;
+    private Map<Key, Trend> latestTrends = Map.of();
 
     /** Null unless the latest update has found the order proved and has kept the targets. */
     private @Nullable Outlook unchangedOutlook;
@@ -115,6 +116,7 @@ public final class Planner {
         Optional<Targets> youngTargets = youngPlanner.chooseTargets(input, targets, limits);
         if (youngTargets.isPresent()) {
             state = State.YOUNG;
+            latestTrends = Map.of();
             targets = youngTargets.get();
             watchListFull = false;
             return new Decision(targets, !input.reachableResult().isProved(), Set.of());
@@ -133,6 +135,7 @@ public final class Planner {
         boolean isAtRest = input.getReachableCounts().equals(previousCounts);
         previousCounts = input.getReachableCounts();
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
+        latestTrends = trends;
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasMonitoring = state == State.MONITORING;
         boolean resolving = !input.reachableResult().isProved();
@@ -159,8 +162,10 @@ public final class Planner {
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
-            // Every unwatched count is exact already. More watched keys would only fill a returning site's capacity.
-            exactKeys.removeIf(key -> !targets.watchList().containsKey(key) && !isDormant(key, trends));
+            // Every unwatched name has an exact count already. More watched keys would only fill a returning site's
+            // capacity.
+            exactKeys.removeIf(
+                    key -> !key.isLocator() && !targets.watchList().containsKey(key) && !isDormant(key, trends));
         }
 
         // What a lost site leaves open stays open, so asking for its unrounded sums would be a round in every tick.
@@ -207,6 +212,16 @@ public final class Planner {
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
         }
         return targets;
+    }
+
+    /** Changes the targets as the sites have changed their rules, and returns them. */
+    Targets replaceWatchedKeys(Set<Key> removed, Map<Key, Target> added) {
+        targets = targets.replaceKeys(removed, added);
+        return targets;
+    }
+
+    Map<Key, Trend> getTrends() {
+        return latestTrends;
     }
 
     /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */

@@ -78,6 +78,11 @@ public final class Sections {
         Codecs.IDLE.add(codec);
     }
 
+    public static void skipSection(ByteReader input) {
+        input.readVarint();
+        input.skip(input.readVarintAsInt());
+    }
+
     /** Copies a section without decompressing it. */
     public static void copySection(ByteReader input, ByteWriter output) {
         output.writeVarint(input.readVarint());
