@@ -2,6 +2,7 @@ package io.edgetopk.protocol.warmup;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.Cut;
@@ -13,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A site's log in memory, in which each cut has new events: skewed, with noise, and with keys that become popular. */
@@ -48,12 +51,24 @@ final class SyntheticLog implements SiteLog {
         }
 
         @Override
+        public boolean findsLocators(Locators function) {
+            return true;
+        }
+
+        @Override
+        public LocatedKeys findByLocators(Locators function, List<Key> locators) {
+            Set<Key> locatorSet = Set.copyOf(locators);
+            return new LocatedKeys(
+                    streamAbove(0)
+                            .filter(key -> locatorSet.contains(function.computeLocator(key.key())))
+                            .toList(),
+                    0);
+        }
+
+        @Override
         public LargestKeys findLargest(long threshold, int limit, long maxKeyBytes) {
-            List<KeyCount> keys = IntStream.range(0, counts.length)
-                    .filter(index -> counts[index] > threshold)
-                    .mapToObj(index -> new KeyCount(KEYS.get(index), counts[index]))
-                    .sorted(KeyCount.RANKING_ORDER)
-                    .toList();
+            List<KeyCount> keys =
+                    streamAbove(threshold).sorted(KeyCount.RANKING_ORDER).toList();
             int keyCount = 0;
             for (long byteCount = 0; keyCount < Math.min(limit, keys.size()) && byteCount < maxKeyBytes; keyCount++) {
                 byteCount += keys.get(keyCount).key().getLength();
@@ -62,6 +77,12 @@ final class SyntheticLog implements SiteLog {
                     keys.subList(0, keyCount),
                     keyCount < keys.size() ? keys.get(keyCount).count() : threshold,
                     true);
+        }
+
+        private Stream<KeyCount> streamAbove(long threshold) {
+            return IntStream.range(0, counts.length)
+                    .filter(index -> counts[index] > threshold)
+                    .mapToObj(index -> new KeyCount(KEYS.get(index), counts[index]));
         }
     }
 

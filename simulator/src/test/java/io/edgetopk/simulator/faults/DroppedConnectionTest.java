@@ -10,6 +10,7 @@ import io.edgetopk.simulator.network.Socket;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +43,17 @@ final class DroppedConnectionTest {
 
         assertAllLive(cluster.runTraffic("default", 15 * SECOND_US, siteIndex -> STEADY_EVENTS));
         assertThat(cluster.getSite(0).getHost().getSockets()).hasSize(1).noneMatch(Socket::isBroken);
+    }
+
+    /** The reset of the old process is lost, so only the reply of the new one precedes the timeout of the heartbeat. */
+    @Test
+    void siteFindsARestartedCoordinatorByItsReplyToAReport() throws IOException {
+        ScriptedCluster cluster = startWithDroppedConnection(1, 80);
+
+        cluster.restartCoordinator();
+        cluster.runFor(3 * SECOND_US);
+
+        assertAllLive(cluster.runTraffic("default", 10 * SECOND_US, siteIndex -> STEADY_EVENTS));
     }
 
     private ScriptedCluster startWithDroppedConnection(long seed, int roundTripMs) throws IOException {

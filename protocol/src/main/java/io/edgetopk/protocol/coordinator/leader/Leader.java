@@ -1,10 +1,10 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
 import io.edgetopk.protocol.coordinator.SiteCount;
@@ -346,7 +346,8 @@ public final class Leader {
         }
         if (report.status() != null) {
             batcher.add(
-                    new SetStatus(siteId, ClockOffsets.removeDelay(report.status(), arrivedAtMs - session.getReportedAtMs())),
+                    new SetStatus(
+                            siteId, ClockOffsets.removeDelay(report.status(), arrivedAtMs - session.getReportedAtMs())),
                     proposeByMs);
         }
         reachability.handleReport(session, getNextTickMs(session), proposeByMs, arrivedAtMs);
