@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -148,10 +149,11 @@ public sealed interface Message {
     /**
      * Leader to site: the rankings have changed.
      *
-     * @param streams one for each entry of {@code catalog} that the hello selects and the session lacks
+     * @param delta relative to the catalog of the session's previous update, or of its {@link Resume}
+     * @param streams one for each entry of the catalog that the hello selects and the session lacks
      * @param lastTickMs the time of the site's latest tick that the leader had received, or {@link #NO_TICK}
      */
-    record CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams, long lastTickMs) implements Message {
+    record CatalogUpdate(CatalogDelta delta, List<StreamStart> streams, long lastTickMs) implements Message {
         public static final long NO_TICK = Long.MIN_VALUE;
 
         /**
@@ -159,10 +161,6 @@ public sealed interface Message {
          * creation, although the clocks differ by 2 s, it allows 2 s for that, and its log has times to within 1 s.
          */
         public static final long ADOPTION_WAIT_MS = 5000;
-
-        public CatalogUpdate(RankingCatalog catalog, List<StreamStart> streams) {
-            this(catalog, streams, NO_TICK);
-        }
     }
 
     /**

@@ -31,6 +31,7 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -94,7 +95,7 @@ public final class MessageCodec {
             writer.writeUnsigned(received.rankingIndex());
         } else if (message instanceof CatalogUpdate update) {
             writer.writeEnum(Type.CATALOG_UPDATE);
-            update.catalog().write(writer);
+            update.delta().write(writer);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
             writer.writeLong(update.lastTickMs());
         } else if (message instanceof Report report) {
@@ -215,7 +216,7 @@ public final class MessageCodec {
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(
-                        RankingCatalog.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
+                        CatalogDelta.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader));

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.DiffCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.LinkScheduler;
@@ -43,12 +44,14 @@ final class ReportSender {
         timeCoder = new TickTimeCoder(startMs);
     }
 
-    /** No live answer waits for the keys of an internal ranking, so they never take the routine lane. */
+    /** The replies of rounds go first. No live answer waits for the keys of an internal ranking, so they never take the routine lane. */
     void addPart(ReportPart part) {
         Payload payload = part.result().payload();
         scheduler.addPart(
                 part.source().index,
-                projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
+                part.sealTick() == null
+                        ? -1
+                        : projectionGroups.computeIfAbsent(part.getProjection(), unused -> projectionGroups.size()),
                 part,
                 estimateByteCount(payload),
                 part.result().hasWaitingKeys()
@@ -73,7 +76,14 @@ final class ReportSender {
         boolean hasPacedParts = scheduler.getNextRoutineMs() != Long.MAX_VALUE;
         boolean endsTick = (isTick || isSendingTick) && !hasPacedParts;
         isSendingTick = (isTick || isSendingTick) && hasPacedParts;
-        if ((isTick && groups.isEmpty()) || (endsTick && groups.size() > (isTick ? 1 : 0))) {
+        // A round waits for a reply or an extra cut, and a repair would take a round trip.
+        boolean sendsCopies = !(isTick ? isScheduled : endsTick)
+                && !hasPacedParts
+                && groups.stream()
+                                .mapToInt(group -> estimateByteCount(group.payload()))
+                                .sum()
+                        <= Fragments.MAX_COPIED_BYTES;
+        if ((isTick && groups.isEmpty()) || (endsTick && !sendsCopies && groups.size() > (isTick ? 1 : 0))) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
         for (int index = 0; index < groups.size(); index++) {
@@ -82,8 +92,9 @@ final class ReportSender {
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
             // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
             boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
+            Delivery delivery = isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT;
             scheduler.recordRoutineFrame(
-                    link.sendMessage(report, isLossDetected ? Delivery.ROUTINE : Delivery.URGENT), nowMs);
+                    Fragments.estimateLinkBytes(link.sendMessage(report, delivery), delivery), nowMs);
         }
     }
 

@@ -28,6 +28,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,6 +81,7 @@ final class Session {
     private long tickAgeMs;
     private long heardAtMs;
     private Schedule sentSchedule;
+    private RankingCatalog sentCatalog;
     private int rateLimit;
     private long toldVersion;
 
@@ -93,6 +95,7 @@ final class Session {
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         sentSchedule = schedule;
+        sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
@@ -122,7 +125,9 @@ final class Session {
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
         long lastTickMs = reportedAtMs == RankedSite.UNKNOWN_TIME ? CatalogUpdate.NO_TICK : reportedAtMs;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), lastTickMs), output);
+        CatalogDelta delta = CatalogDelta.compute(sentCatalog, rankings.getCatalog());
+        sentCatalog = rankings.getCatalog();
+        link.send(new CatalogUpdate(delta, addChannels(rankings), lastTickMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
