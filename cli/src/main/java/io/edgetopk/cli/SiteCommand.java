@@ -1,6 +1,7 @@
 package io.edgetopk.cli;
 
 import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.site.HeapPacer;
 import io.edgetopk.site.SiteServer;
 import io.edgetopk.site.SiteServerSettings;
 import io.edgetopk.site.storage.StoreSettings;
@@ -73,6 +74,7 @@ final class SiteCommand implements Callable<Integer> {
     /** Needs no shutdown hook: an acknowledged event is durable, so every stop is handled like a crash. */
     @Override
     public Integer call() throws IOException, InterruptedException {
+        HeapPacer.startThread();
         new SiteServer(createSettings()).enableWarmUp().run(address -> {});
         return 0;
     }
