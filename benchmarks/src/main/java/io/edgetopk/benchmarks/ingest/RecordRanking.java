@@ -27,7 +27,8 @@ record RecordRanking(String name, String definition, Function<Recount, ExpectedR
                     "{\"window\": \"5m\", \"key\": [\"path\"], \"where\": [\"status>=500\"]}",
                     Recount::getErrors));
 
-    private static final List<String> HOST_WINDOWS = List.of("5m", "1h", "all");
+    private static final int CONCURRENT_CREATION_COUNT = 16;
+private static final List<String> HOST_WINDOWS = List.of("5m", "1h", "all");
 
     /** Returns one ranking of each host's objects. Their windows alternate. */
     static List<RecordRanking> listHostRankings(Hosts hosts) {
@@ -40,7 +41,7 @@ record RecordRanking(String name, String definition, Function<Recount, ExpectedR
                 .toList();
     }
 
-    /** A creation waits for the site's next tick, so all are requested at once. */
+    /** A creation waits for the site's next tick, so several are requested at once. */
     static void createAll(List<RecordRanking> rankings, SiteProcess site)
             throws InterruptedException, ExecutionException {
         var admin = new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
@@ -48,7 +49,7 @@ record RecordRanking(String name, String definition, Function<Recount, ExpectedR
                 .<Callable<Object>>map(ranking -> () -> admin.put(
                         "/v1/admin/rankings/" + ranking.name, Json.MAPPER.readTree(ranking.definition), Object.class))
                 .toList();
-        ExecutorService threads = Executors.newCachedThreadPool();
+        ExecutorService threads = Executors.newFixedThreadPool(CONCURRENT_CREATION_COUNT);
         try {
             for (Future<Object> reply : threads.invokeAll(requests)) {
                 reply.get();
