@@ -16,12 +16,22 @@ import java.util.function.Consumer;
  * ranking in progress, which bounds their number.
  */
 final class CutReaders {
+    /** A tick starts a read for each ranking. All at once, they would take the cores from the writer and the HTTP threads. */
+    private static final int CONCURRENT_READ_COUNT =
+            Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+
+    /** An ordinary read takes 1 to 10 ms. */
+    private static final long SLOW_READ_MS = 25;
+
     /** A scan must not keep the process from exiting. */
-    private final Executor threads = Executors.newCachedThreadPool(task -> {
-        var thread = new Thread(task, "cut-reader");
-        thread.setDaemon(true);
-        return thread;
-    });
+    private final Executor threads = new ThrottledExecutor(
+            Executors.newCachedThreadPool(task -> {
+                var thread = new Thread(task, "cut-reader");
+                thread.setDaemon(true);
+                return thread;
+            }),
+            CONCURRENT_READ_COUNT,
+            SLOW_READ_MS);
 
     private final Queue<CompletableFuture<TaskResult>> completedReads = new ConcurrentLinkedQueue<>();
     private final SiteLog log;

@@ -28,7 +28,7 @@ record RecordRanking(String name, String definition, Function<Recount, ExpectedR
                     Recount::getErrors));
 
     private static final int CONCURRENT_CREATION_COUNT = 16;
-private static final List<String> HOST_WINDOWS = List.of("5m", "1h", "all");
+    private static final List<String> HOST_WINDOWS = List.of("5m", "1h", "all");
 
     /** Returns one ranking of each host's objects. Their windows alternate. */
     static List<RecordRanking> listHostRankings(Hosts hosts) {

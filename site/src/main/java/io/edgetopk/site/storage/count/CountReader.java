@@ -99,8 +99,13 @@ final class CountReader {
             KnownCounts known = getKnownCounts(view);
             long[] counts = new long[keys.size()];
             var missingIndexes = new IntArrayList();
+            KnownCounts.Range[] ranges = {};
             for (int index = 0; index < counts.length; index++) {
-                KnownCounts.Range range = known.getRange(keys.get(index));
+                if (index % KnownCounts.GROUP_SIZE == 0) {
+                    ranges = known.getRanges(
+                            keys.subList(index, Math.min(counts.length, index + KnownCounts.GROUP_SIZE)));
+                }
+                KnownCounts.Range range = ranges[index % KnownCounts.GROUP_SIZE];
                 Long count = known.findCount(keys.get(index), range);
                 counts[index] = count == null ? range.lower() : count;
                 if (count == null) {

@@ -3,6 +3,8 @@ package io.edgetopk.site.storage.count;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.site.storage.run.LargeCounts;
 import io.edgetopk.site.storage.table.KeyHasher;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,27 @@ record KnownCounts(
     /** A key's count is at least {@code lower}, its count in the tables, and at most {@code upper}. */
     record Range(long lower, long upper) {}
 
+    /** The keys that {@link #getRanges} should get at a time: enough to overlap cache misses, and few enough for the cache. */
+    static final int GROUP_SIZE = 128;
+
     Range getRange(Key key) {
         byte[] bytes = key.toByteArray();
-        int hash = hasher.computeHash(bytes);
+        return getRange(key, bytes, hasher.computeHash(bytes));
+    }
+
+    /** Like {@link #getRange} for each of {@code keys}, and faster. */
+    Range[] getRanges(List<Key> keys) {
+        byte[][] bytes = new byte[keys.size()][];
+        Arrays.setAll(bytes, index -> keys.get(index).toByteArray());
+        int[] hashes = new int[bytes.length];
+        Arrays.setAll(hashes, index -> hasher.computeHash(bytes[index]));
+        view.getTables().forEach(table -> table.getDictionary().prefetchKeys(hashes));
+        var ranges = new Range[bytes.length];
+        Arrays.setAll(ranges, index -> getRange(keys.get(index), bytes[index], hashes[index]));
+        return ranges;
+    }
+
+    private Range getRange(Key key, byte[] bytes, int hash) {
         long tableCount = view.getTableCount(hash, bytes);
         return new Range(tableCount, tableCount + getColdBound(key, hash));
     }

@@ -5,14 +5,15 @@ import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.table.CountArray;
 import io.edgetopk.site.storage.table.KeyArena;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * One call of {@link Cut#findLargest}, by the threshold algorithm (Fagin, Lotem and Naor, 2001): it takes the largest keys
@@ -113,7 +114,7 @@ final class LargestKeySearch {
         int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + KeyScan.MAX_EXTRA_KEYS);
         long unseenBound = coldBound;
         long candidateCount = coldKeys.size();
-        Stream<Key> candidates = Stream.empty(); // Lazy, because the keys can be long.
+        List<Supplier<List<Key>>> candidates = new ArrayList<>(); // Lazy, because the keys can be long.
         for (TableCounts table : tables) {
             int[] ids = table.getSealedCounts().findLargest(tableThreshold, depth);
             long tableBound = ids.length < depth
@@ -123,41 +124,53 @@ final class LargestKeySearch {
             candidateCount += ids.length;
             // Beside cold counts, a tie at the table's bound is covered by unseenBound, and cannot be listed.
             long maxCoveredCount = coldBound > 0 ? tableBound : 0;
-            candidates = Stream.concat(
+            int[] uncoveredIds = Arrays.stream(ids)
+                    .takeWhile(id -> table.getSealedCounts().getCount(id) > maxCoveredCount)
+                    .toArray();
+            addGroups(
                     candidates,
-                    Arrays.stream(ids)
-                            .takeWhile(id -> table.getSealedCounts().getCount(id) > maxCoveredCount)
-                            .mapToObj(table::getKey));
+                    uncoveredIds.length,
+                    (start, end) -> table.getKeys(Arrays.copyOfRange(uncoveredIds, start, end)));
         }
+        addGroups(candidates, coldKeys.size(), coldKeys::subList);
         isBoundTooHigh = unseenBound > query.threshold();
         boolean needsScan = isScanRunning || (isBoundTooHigh && candidateCount < query.limit());
         return selectKeys(
-                known,
-                Stream.concat(candidates, coldKeys.stream()).iterator(),
-                unseenBound,
-                needsScan ? MAX_BLOCK_READS_DURING_SCAN : CountReader.MAX_BLOCK_READS);
+                known, candidates, unseenBound, needsScan ? MAX_BLOCK_READS_DURING_SCAN : CountReader.MAX_BLOCK_READS);
+    }
+
+    private static void addGroups(
+            List<Supplier<List<Key>>> groups, int keyCount, BiFunction<Integer, Integer, List<Key>> keyReader) {
+        for (int index = 0; index < keyCount; index += KnownCounts.GROUP_SIZE) {
+            int start = index;
+            groups.add(() -> keyReader.apply(start, Math.min(keyCount, start + KnownCounts.GROUP_SIZE)));
+        }
     }
 
     /** Needs no lookup for a key that the bound covers. Beyond a number of lookups it raises the bound instead. */
     private Cut.LargestKeys selectKeys(
-            KnownCounts known, Iterator<Key> candidates, long unseenBound, int maxReadCount) {
+            KnownCounts known, List<Supplier<List<Key>>> candidates, long unseenBound, int maxReadCount) {
         var selection = new KeySelection(query);
         long bound = unseenBound;
         deferredBytes = 0;
-        while (candidates.hasNext()) {
-            Key key = candidates.next();
-            KnownCounts.Range range = known.getRange(key);
-            if (range.lower() == range.upper()) {
-                selection.offerKey(key.toByteArray(), range.lower());
-            } else if (range.upper() > unseenBound && selection.acceptsCount(range.upper())) {
-                boolean isKnown = lookedUpCounts.containsKey(key)
-                        || missingKeys.contains(key)
-                        || known.findCount(key, range) != null;
-                if (isKnown || (range.upper() > bound && reserveLookup(known, key, maxReadCount))) {
-                    offerKey(known, selection, key, range);
-                } else {
-                    bound = Math.max(bound, range.upper());
-                    deferredBytes += ColdCountCache.estimateBytes(List.of(key));
+        for (Supplier<List<Key>> group : candidates) {
+            List<Key> keys = group.get();
+            KnownCounts.Range[] ranges = known.getRanges(keys);
+            for (int index = 0; index < ranges.length; index++) {
+                Key key = keys.get(index);
+                KnownCounts.Range range = ranges[index];
+                if (range.lower() == range.upper()) {
+                    selection.offerKey(key.toByteArray(), range.lower());
+                } else if (range.upper() > unseenBound && selection.acceptsCount(range.upper())) {
+                    boolean isKnown = lookedUpCounts.containsKey(key)
+                            || missingKeys.contains(key)
+                            || known.findCount(key, range) != null;
+                    if (isKnown || (range.upper() > bound && reserveLookup(known, key, maxReadCount))) {
+                        offerKey(known, selection, key, range);
+                    } else {
+                        bound = Math.max(bound, range.upper());
+                        deferredBytes += ColdCountCache.estimateBytes(List.of(key));
+                    }
                 }
             }
         }
@@ -192,8 +205,11 @@ final class LargestKeySearch {
         CountArray counts = table.getSealedCounts();
         var selection = new KeySelection(query);
         int[] ids = counts.findLargest(query.threshold(), (int) Math.min(Integer.MAX_VALUE, query.limit() + 1L));
-        for (int index = 0; index < ids.length && selection.acceptsCount(counts.getCount(ids[index])); index++) {
-            selection.offerKey(table.getDictionary().getKey(ids[index]), counts.getCount(ids[index]));
+        for (int index = 0; index < ids.length && selection.acceptsCount(counts.getCount(ids[index])); ) {
+            int end = Math.min(ids.length, index + KnownCounts.GROUP_SIZE);
+            for (byte[] key : table.getDictionary().getKeys(Arrays.copyOfRange(ids, index, end))) {
+                selection.offerKey(key, counts.getCount(ids[index++]));
+            }
         }
         long unseenBound = ids.length > query.limit() ? counts.getCount(ids[query.limit()]) : 0;
         Cut.LargestKeys result = selection.createResult(unseenBound);

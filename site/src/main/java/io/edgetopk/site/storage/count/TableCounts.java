@@ -69,6 +69,12 @@ final class TableCounts {
         return Key.copyOf(bytes, 0, bytes.length);
     }
 
+    List<Key> getKeys(int[] ids) {
+        return dictionary.getKeys(ids).stream()
+                .map(bytes -> Key.copyOf(bytes, 0, bytes.length))
+                .toList();
+    }
+
     CountArray getSealedCounts() {
         return sealedCounts;
     }

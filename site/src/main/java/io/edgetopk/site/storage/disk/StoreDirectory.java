@@ -37,7 +37,8 @@ public final class StoreDirectory implements Closeable {
     /** Returns the complete files whose name starts with {@code prefix}, in ascending order. */
     public List<String> listFiles(String prefix) throws IOException {
         return disk.listFiles().stream()
-                .filter(name -> name.matches(prefix + NUMBERS_PATTERN))
+                .filter(name -> name.startsWith(prefix)
+                        && name.substring(prefix.length()).matches(NUMBERS_PATTERN))
                 .toList();
     }
 

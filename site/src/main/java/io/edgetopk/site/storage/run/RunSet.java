@@ -69,7 +69,7 @@ public final class RunSet implements Closeable {
 
     /** Opens the runs of the spills from {@code firstSpill} to before {@code endSpill}. */
     public void openRuns(long firstSpill, long endSpill) throws IOException {
-        List<String> names = directory.listFiles(prefix);
+        List<String> names = firstSpill < endSpill ? directory.listFiles(prefix) : List.of();
         for (spillCount = firstSpill; spillCount < endSpill; ) {
             addRun(names.stream()
                     .filter(name -> Run.parseFirstSpill(name) == spillCount && Run.parseEndSpill(name) <= endSpill)

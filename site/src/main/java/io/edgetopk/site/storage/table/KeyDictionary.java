@@ -3,7 +3,9 @@ package io.edgetopk.site.storage.table;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.ReferenceCount;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -81,6 +83,32 @@ public final class KeyDictionary {
 
     public synchronized byte[] getKey(int id) {
         return arena.copyKey(arena.findAddress(id));
+    }
+
+    /** Like {@link #getKey} for each of {@code ids}, with overlapping cache misses. */
+    public List<byte[]> getKeys(int[] ids) {
+        List<byte[]> keys = new ArrayList<>(ids.length);
+        for (int start = 0; start < ids.length; start += GROUP_SIZE) {
+            for (long address : findAddresses(ids, start)) {
+                keys.add(arena.copyKey(address));
+            }
+        }
+        return keys;
+    }
+
+    /** Brings what {@link #findId} reads for each of {@code hashes} into the cache, with overlapping misses. */
+    public synchronized void prefetchKeys(int[] hashes) {
+        long[] addresses = new long[hashes.length];
+        Arrays.setAll(addresses, index -> getFirstSlotAddress(hashes[index]));
+        memory.prefetch(addresses, addresses.length);
+        int count = 0;
+        for (int index = 0; index < hashes.length; index++) {
+            long slot = findFirstSlot(addresses[index], hashes[index]);
+            if (slot != 0) {
+                addresses[count++] = getRecordAddress(slot);
+            }
+        }
+        arena.prefetchRecords(Arrays.copyOf(addresses, count));
     }
 
     /** Returns a cursor over the ids from {@code startId} on. Another thread may use it while keys are added. */
@@ -302,18 +330,24 @@ public final class KeyDictionary {
     /** Finds each key's first slot with an equal hash, and prefetches both ends of its record. */
     private void prefetchRecords(KeyColumn keys, int start, int count) {
         for (int i = 0; i < count; i++) {
-            long address = slotAddresses[i];
-            long slot = memory.getLong(address);
-            while (getHash(slot) != groupHashes[i] && slot != 0) {
-                address = getNextSlotAddress(address);
-                slot = memory.getLong(address);
-            }
+            long slot = findFirstSlot(slotAddresses[i], groupHashes[i]);
             groupSlots[i] = slot;
-            long recordAddress = slot == 0 ? address : getRecordAddress(slot);
+            long recordAddress = slot == 0 ? slotAddresses[i] : getRecordAddress(slot);
             recordAddresses[i] = recordAddress;
             recordEndAddresses[i] = KeyArena.getLastByteAddress(recordAddress, keys.getLength(start + i));
         }
         memory.prefetchRanges(recordAddresses, recordEndAddresses, count);
+    }
+
+    /** Returns the first slot with {@code hash} from {@code firstAddress} on, or 0. */
+    private long findFirstSlot(long firstAddress, int hash) {
+        long address = firstAddress;
+        long slot = memory.getLong(address);
+        while (getHash(slot) != hash && slot != 0) {
+            address = getNextSlotAddress(address);
+            slot = memory.getLong(address);
+        }
+        return slot;
     }
 
     private synchronized void compareKeys(KeyColumn keys, int start, int count, int[] ids) {
