@@ -15,7 +15,7 @@ public final class HeapPacer {
     /** Exceeds the young generation, whose filling is no growth. */
     static final long MIN_GROWTH_BYTES = 48 << 20;
 
-    private static final long POLL_INTERVAL_MS = 100;
+    private static final long POLL_INTERVAL_MS = 250;
 
     private final LongSupplier usedBytes;
     private final Runnable collector;

@@ -222,7 +222,7 @@ public final class SiteServer {
         started.registerMetrics(metrics);
         monitor = started;
         if (warmsUp) {
-            WarmUpThread.start(queue::isAccepting, queue::getWatermark);
+            WarmUpThread.start(queue, queue::getWatermark);
         }
         var unused = stopRequested.thenRun(writer::requestStop);
         try {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.ingest.BatchSink;
@@ -20,8 +22,8 @@ import io.edgetopk.transport.http.InMemoryConnection;
 import io.edgetopk.transport.http.Router;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -34,27 +36,16 @@ public final class SiteWarmUp implements BatchSink {
     /** The JVM compiles a method after 200 calls. */
     static final int BATCH_COUNT = 300;
 
-    static final int BATCH_SIZE = 200;
+    /** The JVM optimizes a method after 5,000 calls. That must wait for the site's own records, or they are parsed 10% slower. */
+    static final int BATCH_SIZE = 10;
+
+    private static final int MAX_RANKING_COUNT = 4;
 
     private static final int BATCHES_PER_CUT = 20;
     private static final int LARGEST_KEY_COUNT = 400;
-    private static final int KEY_COUNT = 100_000;
+    private static final int KEY_COUNT = 1_000_000;
+    private static final long WINDOW_MS = 300_000;
     private static final long TIME_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
-
-    private static final List<RankingCatalog.Entry> RANKINGS = List.of(
-            new RankingCatalog.Entry(0, "default", RankingDefinition.fromFields(Map.of())),
-            new RankingCatalog.Entry(
-                    1,
-                    "window",
-                    RankingDefinition.fromFields(Map.of(
-                            "key",
-                            List.of("path"),
-                            "window",
-                            "5m",
-                            "weight",
-                            "bytes",
-                            "where",
-                            List.of("status=200")))));
 
     private final SiteStore store;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -63,12 +54,25 @@ public final class SiteWarmUp implements BatchSink {
         this.store = store;
     }
 
-    /** Takes about a second of CPU time, or ends after the current batch once {@code isCancelled}. Returns its event count. */
-    public static long run(BooleanSupplier isCancelled) throws IOException {
+    /**
+     * Returns the number of events that it has posted. It ends after the current batch once {@code isCancelled}.
+     *
+     * @param active the site's projections, so that no code is compiled for kinds of rankings that it lacks
+     */
+    public static long run(ActiveProjections active, BooleanSupplier isCancelled) throws IOException {
+        List<RankingCatalog.Entry> rankings = new ArrayList<>();
+        for (RecordProjection projection :
+                active.projections().stream().limit(MAX_RANKING_COUNT).toList()) {
+            Window window = active.needsEventTimes() ? Window.Sliding.withDefaultStep(WINDOW_MS) : Window.ALL;
+            rankings.add(new RankingCatalog.Entry(
+                    rankings.size(),
+                    "r" + rankings.size(),
+                    new RankingDefinition(projection, window, RankingDefinition.DEFAULT_K, false)));
+        }
         StoreSettings settings = StoreSettings.forMemoryLimit(64 << 20);
         try (SiteStore store = SiteStore.open(new ScratchDisk(), settings, Runnable::run, new SplittableRandom(1))) {
-            store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(1, RANKINGS, false)));
-            new SiteWarmUp(store).postBatches(isCancelled);
+            store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(1, rankings, false)));
+            new SiteWarmUp(store).postBatches(rankings, isCancelled);
             return store.getWatermark();
         }
     }
@@ -92,7 +96,7 @@ public final class SiteWarmUp implements BatchSink {
         return store.getProjections();
     }
 
-    private void postBatches(BooleanSupplier isCancelled) throws IOException {
+    private void postBatches(List<RankingCatalog.Entry> rankings, BooleanSupplier isCancelled) throws IOException {
         var router = new Router();
         new IngestApi("warm-up", () -> "", this, () -> 0, new Metrics()).register(router);
         HttpLimits limits = HttpLimits.DEFAULT.withBodyLimits(IngestApi.MAX_BODY_BYTES, IngestApi.MAX_BODY_BYTES);
@@ -100,7 +104,7 @@ public final class SiteWarmUp implements BatchSink {
             for (int sequence = 1; sequence <= BATCH_COUNT && !isCancelled.getAsBoolean(); sequence++) {
                 connection.sendRequest(createRequest(sequence));
                 if (sequence % BATCHES_PER_CUT == 0) {
-                    RANKINGS.forEach(ranking -> readCut(store.sealCut(ranking.id(), 0)));
+                    rankings.forEach(ranking -> readCut(store.sealCut(ranking.id(), 0)));
                 }
             }
         }

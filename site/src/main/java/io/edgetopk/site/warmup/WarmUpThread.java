@@ -1,5 +1,6 @@
 package io.edgetopk.site.warmup;
 
+import io.edgetopk.site.ingest.BatchSink;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -15,21 +16,20 @@ public final class WarmUpThread {
 
     private WarmUpThread() {}
 
-    public static void start(BooleanSupplier isAccepting, LongSupplier watermark) {
+    public static void start(BatchSink site, LongSupplier watermark) {
         long startWatermark = watermark.getAsLong();
-        var thread =
-                new Thread(() -> runWhenIdle(isAccepting, () -> watermark.getAsLong() > startWatermark), "warm-up");
+        var thread = new Thread(() -> runWhenIdle(site, () -> watermark.getAsLong() > startWatermark), "warm-up");
         thread.setDaemon(true);
         thread.start();
     }
 
-    private static void runWhenIdle(BooleanSupplier isAccepting, BooleanSupplier hasEvents) {
+    private static void runWhenIdle(BatchSink site, BooleanSupplier hasEvents) {
         try {
             for (boolean wasAccepting = false; !wasAccepting; Thread.sleep(IDLE_MS)) {
-                wasAccepting = isAccepting.getAsBoolean();
+                wasAccepting = site.isAccepting();
             }
             if (!hasEvents.getAsBoolean()) {
-                LOG.debug("Warmed up with {} synthetic events", SiteWarmUp.run(hasEvents));
+                LOG.debug("Warmed up with {} synthetic events", SiteWarmUp.run(site.getProjections(), hasEvents));
             }
         } catch (IOException | InterruptedException e) {
             LOG.warn("The warm-up failed, so the first events will be slower", e);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest events of the rankings with one projection. They are sorted once, and the rankings share the resulting
- * deltas. A full buffer is sorted in the background while the next one fills. Writer thread only.
+ * deltas. During a replay a full buffer is sorted in the background, while the next one fills. Writer thread only.
  */
 public final class ProjectionBuffer {
     /** Small enough to be sorted within the CPU's cache, in about 0.3 ms, which a cut waits for. */
@@ -75,7 +75,9 @@ public final class ProjectionBuffer {
             int count = Math.min(end - index, capacity - buffer.getSize());
             buffer.addEvents(targetIndex, ids, weights, index, count);
             index += count;
-            if (buffer.getSize() == capacity) {
+            if (buffer.getSize() == capacity && capacity == DEFAULT_CAPACITY) {
+                distributeDeltas(sortEvents(buffer, watermark)); // Another thread would double its cost.
+            } else if (buffer.getSize() == capacity) {
                 startSort();
             }
         }
@@ -98,8 +100,6 @@ public final class ProjectionBuffer {
     void flush() {
         if (runningSort != null) {
             finishSort(runningSort);
-        } else {
-            spareBuffer = new DeltaBuffer(); // It is not needed at this rate.
         }
         distributeDeltas(sortEvents(buffer, watermark));
         targets.clear();
