@@ -31,6 +31,7 @@ import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -70,7 +71,9 @@ public final class MessageCodec {
         FRAGMENT,
         MERGE_REQUEST,
         MERGE_REPLY,
-        PUBLISHED
+        PUBLISHED,
+        COPY_REQUEST,
+        REPORT_COPIES
     }
 
     private MessageCodec() {}
@@ -92,7 +95,7 @@ public final class MessageCodec {
             writer.writeUnsigned(received.rankingIndex());
         } else if (message instanceof CatalogUpdate update) {
             writer.writeEnum(Type.CATALOG_UPDATE);
-            update.catalog().write(writer);
+            update.delta().write(writer);
             writer.writeList(update.streams(), stream -> writeStreamStart(writer, stream));
             writer.writeLong(update.lastTickMs());
         } else if (message instanceof Report report) {
@@ -117,6 +120,12 @@ public final class MessageCodec {
         } else if (message instanceof Message.Published published) {
             writer.writeEnum(Type.PUBLISHED);
             writer.writeUnsigned(published.version());
+        } else if (message instanceof Message.CopyRequest request) {
+            writer.writeEnum(Type.COPY_REQUEST);
+            CopyCodec.writeRequest(writer, request);
+        } else if (message instanceof Message.ReportCopies copies) {
+            writer.writeEnum(Type.REPORT_COPIES);
+            CopyCodec.writeCopies(writer, copies);
         } else if (message instanceof RateLimit limit) {
             writer.writeEnum(Type.RATE_LIMIT);
             writer.writeUnsigned(limit.bytesPerSecond());
@@ -185,6 +194,8 @@ public final class MessageCodec {
             case FOLLOWER_NOTICE -> new FollowerNotice(reader.readUnsigned(), reader.readString());
             case RATE_LIMIT -> new RateLimit(reader.readInt("bytesPerSecond", 1, Integer.MAX_VALUE));
             case PUBLISHED -> new Message.Published(reader.readUnsigned());
+            case COPY_REQUEST -> CopyCodec.readRequest(reader);
+            case REPORT_COPIES -> CopyCodec.readCopies(reader);
             case PROBE -> new Probe();
             case FORK_CHECK -> new ForkCheck(reader.readLong(), reader.readUnsigned());
             case COUNT_QUERY -> new CountQuery(reader.readUnsigned(), reader.readInt("ranking id"), reader.readName());
@@ -205,7 +216,7 @@ public final class MessageCodec {
             case FORK_FOUND -> new ForkFound();
             case CATALOG_UPDATE ->
                 new CatalogUpdate(
-                        RankingCatalog.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
+                        CatalogDelta.read(reader), reader.readList(() -> readStreamStart(reader)), reader.readLong());
             case FRAGMENT ->
                 new Fragment(reader.readEnum(Lane.class), reader.readBoolean(), reader.readTrailingBytes());
             case BULK -> new Bulk(reader.readUnsigned(), reader.readLong(), readBulkMessage(reader));

@@ -55,6 +55,66 @@ final class LinkEndTest {
         assertThat(link.siteEnd.usesDatagrams()).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,1", "10,2"})
+    void sendsASecondCopyOnlyWhileTheLinkIsLossy(int lossInterval, int expectedCopyCount) {
+        link.site.datagramDelaysMs =
+                () -> link.site.sentDatagrams.size() % lossInterval == 0 ? List.of() : List.of(ONE_WAY_MS);
+        link.runTicks(250);
+        assertThat(countCopiesOfAReport()).isEqualTo(expectedCopyCount);
+        link.runTicks(150);
+        assertThat(countCopiesOfAReport()).isEqualTo(1);
+    }
+
+    @Test
+    void outageDoesNotMakeTheLinkLossy() {
+        link.site.blockDatagrams(true);
+        for (int index = 0; index < 20; index++) {
+            link.site.send(new byte[1], Delivery.STREAM);
+        }
+        link.site.blockDatagrams(false);
+        link.runTicks(2);
+        assertThat(countCopiesOfAReport()).isEqualTo(1);
+    }
+
+    @Test
+    void secondRequestSurvivesTheLossOfTwoResponses() {
+        link.site.streamDelayMs = () -> 5000;
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() <= 5 ? List.of() : List.of(ONE_WAY_MS);
+        assertThat(link.runTicks(1)).isEqualTo(2 * REPAIR_MS - ONE_WAY_MS);
+    }
+
+    @Test
+    void lossInABurstRepeatsOnlyTheLostFrame() {
+        link.site.datagramDelaysMs = () -> link.site.sentDatagrams.size() == 1 ? List.of() : List.of(ONE_WAY_MS);
+        for (int index = 0; index < 4; index++) {
+            link.site.send(new byte[1000], Delivery.ROUTINE);
+        }
+        link.runFor(REPAIR_MS + ONE_WAY_MS);
+
+        assertThat(link.coordinator.receivedFrames).hasSameSizeAs(link.site.sentFrames);
+        assertThat(link.site.streamWrites)
+                .filteredOn(packet -> packet.length > 1000)
+                .hasSize(1);
+    }
+
+    @Test
+    void replyThatWaitsBehindABurstIsNotRequested() {
+        link.coordinator.send(new byte[1], Delivery.ROUTINE);
+        link.runFor(Math.floorMod(ONE_WAY_MS - link.nowMs, LinkPair.TICK_MS));
+        for (int index = 0; index < 4; index++) {
+            link.site.send(new byte[1000], Delivery.ROUTINE);
+        }
+        link.runFor(ONE_WAY_MS + 1);
+        link.coordinator.streamWrites.clear();
+        link.coordinator.send(new byte[1], Delivery.URGENT);
+        link.runFor(ONE_WAY_MS + 100);
+        link.site.send(new byte[1], Delivery.URGENT);
+        link.runFor(2 * ONE_WAY_MS);
+
+        assertThat(link.coordinator.streamWrites).isEmpty();
+    }
+
     @Test
     void recoversFromAnOutageWithoutWaitingForTcp() {
         link.runFor(1 + ONE_WAY_MS);
@@ -114,6 +174,35 @@ final class LinkEndTest {
                 () -> newLink.site.sentDatagrams.size() == lostCount + 1 ? List.of(ONE_WAY_MS) : List.of();
         assertThat(newLink.runTicks(20)).isEqualTo(REPAIR_MS);
         assertThat(newLink.coordinatorEnd.usesDatagrams()).isFalse();
+    }
+
+    @Test
+    void sessionStartsWithoutWaitingForLostSegments() {
+        LinkPair idle = createIdleLinkWithKeys();
+        idle.site.streamDelayMs = () -> 1000;
+        idle.coordinator.streamDelayMs = () -> 1000;
+        idle.site.send(new byte[] {1}, Delivery.PROBE);
+        idle.coordinator.send(new byte[] {2}, Delivery.STREAM);
+        assertThat(idle.site.sentDatagrams).isEmpty();
+        assertThat(idle.coordinator.sentDatagrams).as("without an address").isEmpty();
+
+        idle.site.send(new byte[] {3}, Delivery.STREAM);
+        idle.runFor(ONE_WAY_MS);
+        idle.coordinator.send(new byte[] {4}, Delivery.STREAM);
+        idle.runFor(ONE_WAY_MS);
+        idle.site.send(new byte[] {5}, Delivery.ROUTINE);
+        idle.runFor(ONE_WAY_MS);
+
+        assertThat(idle.coordinator.receivedFrames).containsExactlyElementsOf(idle.site.sentFrames);
+        assertThat(idle.site.receivedFrames).containsExactlyElementsOf(idle.coordinator.sentFrames);
+    }
+
+    @Test
+    void keysAloneCauseNoTraffic() {
+        LinkPair idle = createIdleLinkWithKeys();
+        assertThat(idle.coordinator.streamWrites).hasSize(1);
+        assertThat(idle.site.streamWrites).isEmpty();
+        assertThat(idle.site.sentDatagrams).isEmpty();
     }
 
     @Test
@@ -181,6 +270,16 @@ final class LinkEndTest {
     }
 
     @Test
+    void everyNewSessionUsesDatagramsAtOnce() {
+        for (int session = 0; session < 4; session++) {
+            link.runFor(15_000);
+            assertThat(link.siteEnd.usesDatagrams()).isFalse();
+            link.runTicks(2);
+            assertThat(link.siteEnd.usesDatagrams()).isTrue();
+        }
+    }
+
+    @Test
     void datagramsStayWithinTheMtuAndTheLinkRate() {
         link.linkBytesPerSecond = 4000;
         link.site.send(new byte[DatagramCodec.MAX_FRAME_BYTES + 1], Delivery.URGENT);
@@ -212,6 +311,22 @@ final class LinkEndTest {
             datagramCount += pair.site.sentDatagrams.size();
         }
         assertThat(datagramCount).as("the faults must leave datagrams in use").isGreaterThan(20_000);
+    }
+
+    private static LinkPair createIdleLinkWithKeys() {
+        var idle = new LinkPair();
+        idle.coordinatorEnd.prepareKeys(idle.nowMs);
+        idle.coordinator.flush();
+        idle.runFor(600_000);
+        return idle;
+    }
+
+    /** Ends the loss. */
+    private int countCopiesOfAReport() {
+        link.site.blockDatagrams(false);
+        link.site.sentDatagrams.clear();
+        link.runTicks(1);
+        return link.site.sentDatagrams.size();
     }
 
     /** Some copies are so late that the counters in their headers have wrapped around. */

@@ -15,6 +15,7 @@ public final class SiteTraffic {
     private final Map<Projection, ProjectionCounter> counters = new LinkedHashMap<>();
     private long sampledUntilEpochMs;
     private long watermark;
+    private long spilledWatermark;
 
     SiteTraffic(Traffic traffic, int site, IntervalSampler sampler) {
         this.sampler = sampler;
@@ -36,7 +37,9 @@ public final class SiteTraffic {
         advanceTo(nowEpochMs);
         ProjectionCounter counter =
                 counters.computeIfAbsent(Projection.of(definition.projection()), traffic::createCounter);
-        rankings.put(name, new RankingCounter(traffic, counter, definition.window(), watermark));
+        var ranking = new RankingCounter(traffic, counter, definition.window(), watermark);
+        ranking.lateStartEpochMs = spilledWatermark > 0 ? nowEpochMs : Long.MIN_VALUE;
+        rankings.put(name, ranking);
     }
 
     public void removeRanking(String name) {
@@ -65,6 +68,10 @@ public final class SiteTraffic {
                 countEvents(sampler.sampleObjects(site, sampledUntilEpochMs - originMs, endMs - originMs));
             }
             sampledUntilEpochMs = endMs;
+            if (traffic.fillsMemory(watermark - spilledWatermark, rankings.size())) {
+                spilledWatermark = watermark;
+                rankings.values().forEach(ranking -> ranking.spilledAtEpochMs = sampledUntilEpochMs);
+            }
         }
     }
 

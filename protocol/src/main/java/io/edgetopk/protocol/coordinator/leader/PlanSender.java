@@ -6,6 +6,7 @@ import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.datagram.Delivery;
+import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.link.KeyNames;
 import io.edgetopk.protocol.link.Lane;
 import io.edgetopk.protocol.link.LinkScheduler;
@@ -97,12 +98,9 @@ final class PlanSender {
 
     private void sendRoutineFrame(List<Part> parts, long nowMs, Output output) {
         boolean isUrgent = parts.stream().anyMatch(part -> PlanCodec.isUrgent(part.plan()));
-        scheduler.recordRoutineFrame(
-                link.send(
-                        createUpdate(parts, Lane.ROUTINE, nowMs),
-                        isUrgent ? Delivery.URGENT : Delivery.ROUTINE,
-                        output),
-                nowMs);
+        Delivery delivery = isUrgent ? Delivery.URGENT : Delivery.ROUTINE;
+        int byteCount = link.send(createUpdate(parts, Lane.ROUTINE, nowMs), delivery, output);
+        scheduler.recordRoutineFrame(Fragments.estimateLinkBytes(byteCount, delivery), nowMs);
     }
 
     private PlanUpdate createUpdate(List<Part> parts, Lane lane, long nowMs) {

@@ -12,6 +12,7 @@ import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
 import io.edgetopk.protocol.coordinator.state.RankingScope;
 import io.edgetopk.protocol.coordinator.state.RankingState;
+import io.edgetopk.protocol.planner.NamingPolicy;
 import io.edgetopk.protocol.planner.PlanBuilder;
 import io.edgetopk.protocol.planner.Planner;
 import io.edgetopk.protocol.planner.PlannerInput;
@@ -53,7 +54,9 @@ final class RankingPlanner {
     private final RankingState ranking;
     private final boolean hasPeriods;
     private final Planner planner = new Planner();
-    private PlanBuilder builder = new PlanBuilder(Targets.NONE);
+    private final NamingPolicy naming = new NamingPolicy();
+    private PlanBuilder builder;
+    private @Nullable PlannerInput latestInput;
 
     /** True while the planner does not resolve the ranking over the reachable sites because of lost sites' offsets. */
     private boolean ignoresOffsets;
@@ -68,6 +71,7 @@ final class RankingPlanner {
         this.registry = registry;
         ranking = registry.get(entry.id());
         hasPeriods = entry.definition().window() instanceof Window.Calendar;
+        builder = new PlanBuilder(Targets.NONE, ranking.getLocators());
     }
 
     /** Returns false until the first {@link #update}. */
@@ -117,7 +121,9 @@ final class RankingPlanner {
         Map<Key, Targets.Target> watchList = new LinkedHashMap<>();
         keys.forEach(key -> watchList.put(key, new Targets.Target(SlackLevel.EXACT, null, 0)));
         Limits limits = scope.sites().get(0).getCertificate().limits();
-        PlanBuilder roundBuilder = new PlanBuilder(new Targets(limits, watchList, Map.of()));
+        Set<Key> locators = keys.stream().filter(Key::isLocator).collect(Collectors.toSet());
+        PlanBuilder roundBuilder =
+                new PlanBuilder(new Targets(limits, watchList, Map.of(), locators), ranking.getLocators());
         return new Decision(roundBuilder, /* isChanged= */ false, /* isUrgent= */ true, keys, /* isAdditive= */ true);
     }
 
@@ -148,6 +154,8 @@ final class RankingPlanner {
     Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
         PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
         provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
+        latestInput = input;
+        naming.prepareUpdate(input, planner, ranking.getLocators());
         Planner.Decision decision = planner.update(input);
         hasTargets = true;
         return createDecision(decision.targets(), decision.urgent(), decision.unprovedKeys());
@@ -160,9 +168,11 @@ final class RankingPlanner {
                 : createDecision(planner.refreshTargets(), false, previous.unprovedKeys());
     }
 
-    private Decision createDecision(Targets targets, boolean isUrgent, Set<Key> unprovedKeys) {
+    private Decision createDecision(Targets planned, boolean isUrgent, Set<Key> unprovedKeys) {
+        Targets targets =
+                naming.completeTargets(Objects.requireNonNull(latestInput), planner, planned, ranking.getLocators());
         boolean isChanged = !targets.equals(builder.getTargets());
-        builder = isChanged ? new PlanBuilder(targets) : builder;
+        builder = isChanged ? new PlanBuilder(targets, ranking.getLocators()) : builder;
         return new Decision(builder, isChanged, isUrgent, unprovedKeys);
     }
 

@@ -28,6 +28,7 @@ import io.edgetopk.protocol.message.Message.Schedule;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.TickTimeCoder;
+import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,11 +44,12 @@ final class Session {
     private static final int MAX_PLAN_KEY_BYTES = 1 << 19;
 
     /** One ranking in this session. */
-    private static final class RankingChannel {
+    private final class RankingChannel {
         final int index;
         final int rankingId;
         final StreamId streamId;
         final PlanStream plans;
+        final DelayMonitor.Cuts cuts = new DelayMonitor.Cuts(Session.this);
         long sequence;
         OptionalLong sealedAtMs = OptionalLong.empty();
 
@@ -76,8 +78,10 @@ final class Session {
     private int nextIndex;
     private boolean isConfirmed;
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
+    private long tickAgeMs;
     private long heardAtMs;
     private Schedule sentSchedule;
+    private RankingCatalog sentCatalog;
     private int rateLimit;
     private long toldVersion;
 
@@ -91,6 +95,7 @@ final class Session {
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         sentSchedule = schedule;
+        sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
         names = new KeyNames(keyCache::intern);
         planSender = new PlanSender(link, number, names);
@@ -120,7 +125,9 @@ final class Session {
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
         long lastTickMs = reportedAtMs == RankedSite.UNKNOWN_TIME ? CatalogUpdate.NO_TICK : reportedAtMs;
-        link.send(new CatalogUpdate(rankings.getCatalog(), addChannels(rankings), lastTickMs), output);
+        CatalogDelta delta = CatalogDelta.compute(sentCatalog, rankings.getCatalog());
+        sentCatalog = rankings.getCatalog();
+        link.send(new CatalogUpdate(delta, addChannels(rankings), lastTickMs), output);
         return IntStream.range(firstIndex, nextIndex)
                 .mapToObj(index -> Objects.requireNonNull(channels.get(index)).rankingId)
                 .toList();
@@ -149,6 +156,11 @@ final class Session {
     /** Returns the time of the site's latest tick. */
     long getReportedAtMs() {
         return reportedAtMs;
+    }
+
+    /** Returns the age of the latest tick when its frame arrived. */
+    long getTickAgeMs() {
+        return tickAgeMs;
     }
 
     long getHeardAtMs() {
@@ -184,7 +196,8 @@ final class Session {
         heardAtMs = nowMs;
         if (report.isTick()) {
             reportedAtMs = timeCoder.decode(report.timeCode());
-            roundTrip.addSample(nowMs - reportedAtMs);
+            tickAgeMs = nowMs - reportedAtMs;
+            roundTrip.addSample(tickAgeMs);
         } else if (reportedAtMs == RankedSite.UNKNOWN_TIME) {
             throw new MalformedDataException("the first report of a session must be a tick");
         }
@@ -263,6 +276,10 @@ final class Session {
             rateLimit = limit;
             link.send(new RateLimit(limit), Delivery.ROUTINE, output);
         }
+    }
+
+    DelayMonitor.Cuts getCuts(int rankingId) {
+        return getChannel(rankingId).cuts;
     }
 
     PlanStream getPlanStream(int rankingId) {
