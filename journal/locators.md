@@ -1,0 +1,79 @@
+# Locators
+
+## The problem
+
+Live video adds 30 keys a second, and nearly every site sees each of them. Few are ever ranked, but every site that tracked one sent or received
+its name: 724 of 1,161 IP bytes a second in `live-channels`. A locator takes 3.2 bytes in a sorted list, and a name there 23.5.
+[The entry of format 5](entry-of-format-5.md) has the verifier's rules. This file has the question that they leave open: when to use a locator.
+
+## The decision
+
+A locator saves the name of a key that is never ranked. It costs a round if its key is ranked at once, and it gives no lower bound if its site is lost.
+So it serves **keys that are new and far from the ranking**, and nothing else.
+
+| Who | Rule | Without it |
+|---|---|---|
+| Site | The first report names the largest third of its keys | With locators alone a start took twice the rounds: about 98 kB in `five-created`, against 68. Naming half took 72 to 95 |
+| Site | It names a rising key, unless it has no events for most watched keys | A key that rises everywhere cost a round that a name avoids. Thresholds from the watched keys' median or lower quartile failed, because regions differ |
+| Site | It names a key that still grows after 60 ticks, and all keys when it is idle | A retired site's locators would stay for ever |
+| Leader | It marks a locator that may reach 0.95 of the k-th count before the next plan | A round for every ranked key. A ratio of 0.8 gained nothing |
+| Leader | It pauses locators when they save no bytes (`LocatorBalance`) | `video`, where every new key is ranked, rose from 208 to 240 B/s |
+| Leader | A pause keeps the existing locators | Ending them sent all their names at once |
+| Leader | It pauses them below a k-th count of 3, or with fewer than k keys | No name wins a tie against a locator, and a mark needs room that a border of 0 does not leave. The simulator found both stalls |
+| Leader | It ends them while a site has spilled the ranking, or any key is dormant | A key known only by locator would need one round for its name, and one for its count at that site |
+
+The last rule is the main limit. **Locators serve young counts, short windows and sites whose keys fit in memory.** An old count of the
+CDN traffic has none, but it also adds few keys. Closed periods and queries use names only.
+
+## The store
+
+`LocatorIndex` maps locators to the ids of a dictionary in memory. The reader builds it, in the background, once a plan allows locators, and adds new keys at each cut.
+The writer does nothing for it. It takes 120 ns and 5.8 bytes a key, and a lookup about 3 µs.
+
+| Option | Why not |
+|---|---|
+| Hash the dictionary in each tick that needs it | The cost grows with the keys, not with the lookups |
+| Build the index at its first use | That tick waited 0.6 s for 5 million keys |
+| Search spilled runs | They are sorted by another hash, in the files of every release. An index file for each run would lift the limit above, and was not built |
+| 24 bits | Among 5 million keys, 25.8% of the locators have a colliding key, against 0.12% with 32 bits. A lookup takes 8.5 µs |
+
+## Measurements
+
+`benchmarks/wan`, IP bytes of a site, in the same build with locators off and on. Each figure is the mean of its seeds.
+
+| Scenario | Seeds | Off | On | Largest delay, off and on |
+|---|---|---|---|---|
+| `live-channels` | 2 | 1,130 B/s | 609 B/s | 2.12 and 1.93 s |
+| `create-five --sites 24 --seconds 20` | 4 | 155 kB | 114 kB | 4.03 and 4.06 s |
+| `rankings-32 --sites 8` | 1 | 2,441 B/s | 2,397 B/s | 1.90 and 1.89 s |
+| `one --sites 12 --warm-up 0 --seconds 300` | 3 | 89.5 kB | 92.4 kB | 2.51 and 2.16 s |
+| `one --sites 12 --warm-up 300 --seconds 200` | 3 | 138 B/s | 139 B/s | 1.67 and 1.55 s |
+| `new-hour --sites 30` | 2 | 13.9 kB | 14.8 kB | 1.90 and 1.73 s |
+| `regional --sites 30` | 4 | 73.3 B/s | 74.0 B/s | 1.19 and 1.20 s |
+| `flash-crowd --sites 30` | 4 | 251 B/s | 250 B/s | 1.30 and 1.30 s |
+| `channels-lost-1` | 1 | 475 B/s | 262 B/s | current view: 1.68 and 1.66 s |
+| `young-lost-8` | 1 | 129 B/s | 178 B/s | current view: below 2 s |
+
+Single seeds misled: they showed `regional` 5% dearer and `create-five` 2 s slower, both within the spread of the seeds.
+
+**Where keys last, locators only defer names**, and a young count costs 3 to 10% more. A requested name travels in a round's reply, which is sent twice, and the others follow
+when the site spills. The window of `young-lost-8` contains that spill. With lost sites, the complete answer was blocked for 12.5% of the time instead of 11.3% in `young-lost-8`,
+37% instead of 35% in `flash-crowd-lost-8`, and 6% instead of 10% in `drifting-lost-8`.
+
+A model had predicted 430 B/s for the first minute of `live-channels`. Of the 609, the payload is 326, and the rest is headers and repeated datagrams, with a round in one tick of three.
+The first two minutes average 428.
+
+## Wrong guesses
+
+- **That the verifier was complete.** It was sound, but ranked locators have a lower bound of 0, so the threshold fell to 0 and the next round asked for every key: 1,614 names in
+  `from-empty`. It now presumes a threshold from their estimates when it chooses the unproved keys. The proof does not use that threshold.
+- **That a name and its locator are two candidates.** Both took a rank among the leaders, so the planner aimed at the wrong k-th count.
+- **That lower borders would pay once entries are cheap.** Half the border saved 10% in the first minute of `live-channels`. But lowering it sooner while locators are on raised the
+  first two minutes from 428 B/s to between 449 and 562, because the sites sent more keys.
+- **That locators would shorten a start.** They halve its names, and add about a quarter to its rounds.
+
+## Checks
+
+`checks/model/locators.pml` explores the rules with colliding keys, and each of six planted faults fails it. Half of the simulator's seeds use locators of 4 or 8 bits, and
+the others keys that are long enough for full ones. It checks each locator's bound against the true counts, and each proof against a second verifier. Seven planted bugs concern
+locators. Six fail in the first two seeds. A dormant name that is bounded by its locator fails only in seed 51 of the combined ones.
