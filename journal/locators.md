@@ -70,7 +70,7 @@ The first two minutes average 428.
 - **That a name and its locator are two candidates.** Both took a rank among the leaders, so the planner aimed at the wrong k-th count.
 - **That lower borders would pay once entries are cheap.** Half the border saved 10% in the first minute of `live-channels`. But lowering it sooner while locators are on raised the
   first two minutes from 428 B/s to between 449 and 562, because the sites sent more keys.
-- **That locators would shorten a start.** They halve its names, and add about a quarter to its rounds.
+- **That locators would shorten a start.** In `create-five` they save 40% of the bytes for keys, but add a sixth to the rounds.
 
 ## Checks
 
