@@ -87,7 +87,9 @@ export class Breakdown {
     if (retention instanceof ApiError) return `Not available: ${retention.message}.`;
     if (!isSelected) return `The sites retain their records for ${retention.retention}. Choose a field.`;
     if (this.#failure !== "") return `Not available: ${this.#failure}.`;
-    if (!this.#answer?.complete) return "The sites are scanning their records…";
+    if (!this.#answer?.complete) {
+      return this.#answer?.progress === 1 ? "Proving the order…" : "The sites are scanning their records…";
+    }
     const { total, query } = this.#answer;
     const amount = total === undefined ? "Too many" : formatCount(total);
     return `${amount} ${unit} with this field from ${formatTime(query.from)} to ${formatTime(query.to)}.`;

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.function.LongSupplier;
 
 /**
@@ -62,9 +63,13 @@ public record StoreSettings(
         return (int) Math.min(1 << 20, minSnapshotLogBytes / 16);
     }
 
-    /** Returns the heap for the exact counts of one query. In production, 16 MiB hold 300,000 client addresses or 150,000 paths. */
+    /**
+     * Returns the heap for the exact counts of one query. In production, 16 MiB hold 300,000 client addresses or 150,000 paths. A query can
+     * take three times that, and all of them at most half of a small heap.
+     */
     public long getQueryTableBytes() {
-        return Math.min(16 << 20, 64 * Math.min(1 << 20, minSnapshotLogBytes));
+        long heapShareBytes = Runtime.getRuntime().maxMemory() / (6 * RankingCatalog.MAX_QUERIES);
+        return Math.min(Math.min(16 << 20, heapShareBytes), 64 * Math.min(1 << 20, minSnapshotLogBytes));
     }
 
     /** Returns the free space that retained records leave for the log: 256 MiB in production. */
