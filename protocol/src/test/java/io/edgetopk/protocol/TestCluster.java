@@ -63,6 +63,11 @@ final class TestCluster {
     /** The committed entries, in the format of {@code golden/log-*.txt}. */
     final List<String> logLines = new ArrayList<>();
 
+    /** The coordinator's expectations of reports. */
+    final List<Output.Expectation> expectations = new ArrayList<>();
+
+    final List<LateSite> lateSites = new ArrayList<>();
+
     /** Why either end has closed a link. */
     final List<String> closeReasons = new ArrayList<>();
 
@@ -153,6 +158,12 @@ final class TestCluster {
         handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, "c1", true, nowMs));
     }
 
+    /** Makes the replica a follower that suspects its leader. Its uncommitted batch is lost. */
+    void stepDownAndSuspect() {
+        handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, null, false, nowMs));
+        handleCoordinatorOutput(coordinator.handleLeaderSuspected(nowMs));
+    }
+
     void restart(TestSite site) {
         disconnect(site);
         start(site);
@@ -177,7 +188,8 @@ final class TestCluster {
         long linkId = nextId++;
         links.put(linkId, site);
         handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
-        handleSiteOutput(site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false));
+        handleSiteOutput(
+                site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false, site.readClockMs(nowMs)));
     }
 
     void disconnect(TestSite site) {
@@ -304,6 +316,8 @@ final class TestCluster {
     }
 
     private void handleCoordinatorOutput(Output output) {
+        expectations.addAll(output.expectations());
+        lateSites.addAll(output.lateSites());
         for (Output.Send send : output.sends()) {
             TestSite site = links.get(send.linkId());
             Message message = MessageCodec.decode(send.frame());

@@ -3,7 +3,9 @@ package io.edgetopk.protocol.datagram;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's end of a link. It offers keys while reports are expected, and knows when each one is overdue. */
@@ -23,12 +25,15 @@ public final class CoordinatorEnd extends LinkEnd {
     /** A site retries a connection as often. */
     private static final long CLOSE_INTERVAL_MS = 500;
 
+    private static final Set<Kind> OWN_KINDS = EnumSet.of(Kind.OFFER, Kind.KEYS, Kind.CLOSE, Kind.LOSSY, Kind.CLEAN);
+
     private final int connectionId;
     private final RandomGenerator keySource;
     private long offerIntervalMs = MIN_OFFER_INTERVAL_MS;
     private long nextOfferMs = Long.MIN_VALUE;
     private long offeredAtMs = NEVER;
     private long startedAtMs;
+    private long addressValidUntilMs = Long.MIN_VALUE;
 
     /** When the first test of the offer arrived, if that was so late that the site may have repeated it. */
     private long lateTestAtMs = NEVER;
@@ -50,16 +55,30 @@ public final class CoordinatorEnd extends LinkEnd {
 
     /** States that the site's next tick is in {@code delayMs}. Any frame that is delivered meets the expectation. */
     public void expectFrame(long delayMs, long nowMs) {
+        if (nowMs - MAX_OVERDUE_MS > expectedAtMs) {
+            // Datagrams have ended with an earlier session, and have not failed.
+            offerIntervalMs = MIN_OFFER_INTERVAL_MS;
+            nextOfferMs = nowMs;
+        }
         expectedAtMs = nowMs;
         nextTickMs = nowMs + delayMs;
         if (!usesDatagrams() && nowMs >= nextOfferMs) {
-            byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
-            installKeys(new DatagramCodec(offer, true));
-            writeStream(new Packet(Kind.OFFER, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
+            if (canReachPeer(nowMs)) { // The keys work, and new ones would make the datagrams in flight unreadable.
+                writeStream(createControl(Kind.OFFER), nowMs);
+            } else {
+                sendNewKeys(Kind.OFFER, nowMs);
+            }
             offeredAtMs = nowMs;
             lateTestAtMs = NEVER;
             nextOfferMs = nowMs + offerIntervalMs;
             offerIntervalMs = Math.min(2 * offerIntervalMs, MAX_OFFER_INTERVAL_MS);
+        }
+    }
+
+    /** Gives the site keys ahead of time, so that a session can start on both paths. */
+    public void prepareKeys(long nowMs) {
+        if (!hasKeys()) {
+            sendNewKeys(Kind.KEYS, nowMs);
         }
     }
 
@@ -124,14 +143,14 @@ public final class CoordinatorEnd extends LinkEnd {
 
     @Override
     void observePacket(Packet packet, boolean isDatagram, boolean hasDeliveredFrame, long nowMs) {
-        if (packet.kind() == Kind.OFFER || packet.kind() == Kind.CLOSE) {
+        if (OWN_KINDS.contains(packet.kind())) {
             throw new MalformedDataException("a site must not send kind=" + packet.kind());
         } else if (packet.kind() == Kind.START) {
             if (lateTestAtMs != NEVER) { // The response to that test and START are one round trip too.
                 timeout.addSample(Math.min(nowMs - lateTestAtMs, ResponseTimeout.INITIAL_MS));
             }
             startDatagrams(nowMs);
-        } else if (isDatagram && offeredAtMs != NEVER) {
+        } else if (isDatagram && packet.kind() == Kind.REQUEST && offeredAtMs != NEVER) {
             if (nowMs - offeredAtMs < ResponseTimeout.INITIAL_MS) {
                 timeout.addSample(nowMs - offeredAtMs);
             } else {
@@ -139,6 +158,7 @@ public final class CoordinatorEnd extends LinkEnd {
             }
             offeredAtMs = NEVER;
         }
+        addressValidUntilMs = isDatagram ? nowMs + SETUP_MS : addressValidUntilMs;
         if (hasDeliveredFrame) {
             if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
                 timeout.addSample(nowMs - nextTickMs);
@@ -150,6 +170,15 @@ public final class CoordinatorEnd extends LinkEnd {
         }
         boolean isFrameLost = frames.hasUnacknowledgedBefore(nowMs - timeout.getMs());
         lossDetectedAtMs = isFrameLost ? Math.min(lossDetectedAtMs, nowMs) : NEVER;
+        if (sendsExtraCopy != loss.isLossy()) {
+            sendsExtraCopy = loss.isLossy();
+            writeStream(createControl(sendsExtraCopy ? Kind.LOSSY : Kind.CLEAN), nowMs);
+        }
+    }
+
+    @Override
+    boolean canReachPeer(long nowMs) {
+        return nowMs < addressValidUntilMs;
     }
 
     @Override
@@ -166,6 +195,12 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
         }
         nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private void sendNewKeys(Kind kind, long nowMs) {
+        byte[] offer = DatagramCodec.createOffer(connectionId, keySource);
+        installKeys(new DatagramCodec(offer, true));
+        writeStream(new Packet(kind, frames.getReceivedCount(), Packet.NO_FRAME, offer), nowMs);
     }
 
     private boolean isHeartbeatDue(long nowMs) {

@@ -48,10 +48,10 @@ import java.util.function.Supplier;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
- * opens sessions, {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
+ * opens sessions, after {@link ReportRecovery} has proposed what the last leader lost. {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
  * FlowController} pace the sites, and {@link ReachabilityMonitor} flags those that are overdue.
  *
- * <p>Nothing here is replicated, and nothing here can make an answer wrong.
+ * <p>Nothing here is replicated.
  */
 public final class Leader {
 
@@ -74,10 +74,12 @@ public final class Leader {
     private final Map<Long, SiteLink> links;
     private final Batcher batcher;
     private final Admission admission;
+    private final ReportRecovery recovery;
     private final ProcessConfirmer confirmer;
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
     private final PlanDispatcher plans;
+    private final DelayMonitor delays;
 
     private final VersionNotifier versionNotifier = new VersionNotifier();
     private final FlowController flow = new FlowController();
@@ -90,6 +92,9 @@ public final class Leader {
     private boolean hasCommittedBatch;
     private long nextScanMs;
 
+    /** A lower bound on when each session was last heard. */
+    private long minHeardAtMs = Long.MIN_VALUE;
+
     /** When the last committed batch was proposed, until the next step shows how long it took to publish. */
     private OptionalLong publishingSinceMs = OptionalLong.empty();
 
@@ -98,21 +103,29 @@ public final class Leader {
             ReplicatedState state,
             Map<Long, SiteLink> links,
             Batcher batcher,
+            CopyCollector copies,
             ParallelRunner runner,
+            int electionTimeoutMs,
             long nowMs,
             Output output) {
         this.state = state;
         this.links = links;
         this.batcher = batcher;
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
+        recovery = new ReportRecovery(state, copies, admission, batcher);
         confirmer = new ProcessConfirmer(state.sites, batcher);
-        schedule = new TickSchedule(nowMs);
+        schedule = new TickSchedule(electionTimeoutMs, nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
+        delays = new DelayMonitor(state.rankings, schedule);
         announcement = Announcement.of(state);
         announcedCatalog = state.rankings.getCatalog();
         nextScanMs = nowMs;
-        links.values().forEach(link -> handleHello(link, nowMs, output));
+        for (SiteLink link : links.values()) {
+            if (!recovery.holdLink(link, nowMs)) {
+                handleHello(link, nowMs, output);
+            }
+        }
     }
 
     public ProtocolStatistics getStatistics(long entryCount, int watchedKeyCount) {
@@ -122,12 +135,13 @@ public final class Leader {
 
     public long getNextDeadlineMs() {
         return publishingSinceMs.orElse(Math.min(
-                Math.min(nextScanMs, schedule.getNextTickMs()),
+                Math.min(Math.min(nextScanMs, getRecoveryDeadlineMs()), schedule.getNextTickMs()),
                 Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
     }
 
     /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
     public void handleHello(SiteLink link, long nowMs, Output output) {
+        recovery.removeLink(link);
         Session session = sessions.get(link.siteId());
         // A site that replaces a link has been reporting until now, and its next tick must not wait for other hellos.
         if (admission.requestSession(link, session == null ? getLateTimeMs(nowMs) : nowMs, nowMs, output)
@@ -142,7 +156,9 @@ public final class Leader {
 
     public void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
-        if (session == null) {
+        if (message instanceof Message.ReportCopies) {
+            recovery.handleCopies(link, getLateTimeMs(nowMs), nowMs);
+        } else if (session == null) {
             if (message instanceof ForkCheck check) {
                 admission.compareWithMerge(link, check, getLateTimeMs(nowMs));
             }
@@ -164,26 +180,31 @@ public final class Leader {
             handleReport(session, report, OptionalLong.of(bulk.tickTimeMs()), nowMs, output);
         } else if (message instanceof Message.Fragment && session.isConfirmed()) {
             session.handleFragment(nowMs);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof BulkReceived received && session.isConfirmed()) {
             session.getPlanSender().handleBulkReceived(received.rankingIndex());
             plans.sendDuePlans(session, nowMs, output);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof Resumed resumed && session.confirm(resumed) && resumed.logLost()) {
             batcher.add(new MarkLogLost(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
             admission.releaseHolder(link.siteId());
             endSession(link.siteId());
         } else if (message instanceof CountReply reply && session.isConfirmed()) {
             counts.handleReply(link.siteId(), reply);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof ConfirmationRequest request && session.isConfirmed()) {
             confirmer.handleRequest(session, request, getLateTimeMs(nowMs));
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof Message.MergeRequest request && session.isConfirmed()) {
             admission.answerMergeRequest(link, request, getLateTimeMs(nowMs), output);
-            expectNextTick(session, nowMs, output);
         } else if (message instanceof ForkFound) {
             batcher.add(new MarkForked(link.siteId(), session.getGeneration()), getLateTimeMs(nowMs));
+        }
+    }
+
+    /** Call after every frame. The link takes any frame for the expected report, and would not request a lost one. */
+    public void expectNextTick(SiteLink link, long nowMs, Output output) {
+        Session session = sessions.get(link.siteId());
+        if (session != null
+                && session.getLink().id() == link.id()
+                && session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
+            output.expectations().add(new Output.Expectation(link.id(), getNextTickMs(session) - nowMs));
         }
     }
 
@@ -196,6 +217,7 @@ public final class Leader {
         Session session = sessions.get(link.siteId());
         boolean hadSession = session != null && session.getLink().id() == link.id();
         admission.handleLinkClosed(link, hadSession);
+        recovery.removeLink(link);
         if (hadSession) {
             endSession(link.siteId());
         }
@@ -204,6 +226,7 @@ public final class Leader {
     /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
     public void handleCommitted(
             Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
+        batcher.handleApplied();
         if (stamp.term() == batcher.getTerm()) {
             schedule.handleStamp(stamp);
         }
@@ -249,8 +272,12 @@ public final class Leader {
         if (publishingSinceMs.isPresent()) {
             schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
             flow.handlePublished(nowMs);
+            delays.recordProofs(nowMs, output);
+            publishingSinceMs = OptionalLong.empty();
         }
-        publishingSinceMs = OptionalLong.empty();
+        if (nowMs >= getRecoveryDeadlineMs()) {
+            recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
+        }
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
         if (nowMs >= nextScanMs) {
@@ -291,7 +318,12 @@ public final class Leader {
             if (session.hasRanking(rankingId)) {
                 boolean isExtraCut = report.rankings().get(index).isExtraCut();
                 proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, nowMs);
+                if (report.isTick() && !isCurrentTick) {
+                    // It is late already, and must not wait for the next tick's reports.
+                    proposeByMs = Math.min(proposeByMs, getLateTimeMs(nowMs));
+                }
                 batcher.verifyBy(rankingId, proposeByMs);
+                delays.handleReport(session, certificates.get(index), bulkTickTimeMs.isPresent(), nowMs);
             }
         }
         if (report.status() != null) {
@@ -301,7 +333,6 @@ public final class Leader {
         }
         reachability.handleReport(session, getNextTickMs(session), proposeByMs, nowMs);
         renewHolder(session, nowMs);
-        expectNextTick(session, nowMs, output);
     }
 
     private void addBulkReport(Session session, Report report, List<NextCertificate> certificates, Output output) {
@@ -332,13 +363,6 @@ public final class Leader {
                 : reportedAtMs + schedule.getTickMs();
     }
 
-    /** Any frame meets the link's expectation, so each one renews it. */
-    private void expectNextTick(Session session, long nowMs, Output output) {
-        if (session.getReportedAtMs() != RankedSite.UNKNOWN_TIME) {
-            output.expectations().add(new Output.Expectation(session.getLink().id(), getNextTickMs(session) - nowMs));
-        }
-    }
-
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
         publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
         flow.handleCommitted(batch.updates(), batch.proposedAtMs());
@@ -356,6 +380,8 @@ public final class Leader {
                 }
             } else if (update instanceof ConfirmProcess confirmed) {
                 confirmer.handleCommitted(confirmed, sessions.get(update.siteId()), output);
+            } else if (update instanceof Certify certify) {
+                delays.handleCommitted(certify, sessions.get(update.siteId()), nowMs);
             }
         }
     }
@@ -420,12 +446,11 @@ public final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        reachability.expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs);
-        plans.retainAwaited(reachability::isReachable);
-        for (Session session : List.copyOf(sessions.values())) {
-            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
-                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
-            }
+        reachability
+                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), nowMs)
+                .forEach(plans::stopAwaiting);
+        if (nowMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
+            closeSilentSessions(nowMs, output);
         }
         for (SiteLink link : admission.getWaitingLinks()) {
             // A waiting link can be dead, so its old hello must not displace another link of its process.
@@ -438,8 +463,23 @@ public final class Leader {
         }
     }
 
+    private void closeSilentSessions(long nowMs, Output output) {
+        minHeardAtMs = nowMs;
+        for (Session session : List.copyOf(sessions.values())) {
+            if (nowMs - session.getHeardAtMs() > SESSION_TIMEOUT_MS) {
+                closeSession(session.getSiteId(), "no report for " + SESSION_TIMEOUT_MS + " ms", output);
+            } else {
+                minHeardAtMs = Math.min(minHeardAtMs, session.getHeardAtMs());
+            }
+        }
+    }
+
     private void renewHolder(Session session, long nowMs) {
         admission.renewHolder(session.getLink(), nowMs + schedule.getTickMs() + ReachabilityMonitor.TIMEOUT_MS);
+    }
+
+    private long getRecoveryDeadlineMs() {
+        return hasCommittedBatch ? recovery.getNextDeadlineMs() : Long.MAX_VALUE;
     }
 
     private long getLateTimeMs(long nowMs) {

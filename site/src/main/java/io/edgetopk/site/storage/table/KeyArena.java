@@ -221,6 +221,13 @@ public final class KeyArena {
             writeKey(advance(), output);
         }
 
+        /** Copies the next key to the start of {@code target}, and returns its length. */
+        int copyNextKey(byte[] target) {
+            long address = advance();
+            copyKey(address, target, 0);
+            return getLength(address);
+        }
+
         /** Returns the key after which {@code laterKeyCount} keys remain, and skips those before it. */
         public byte[] readKeyBefore(int laterKeyCount) {
             long address = advance();
