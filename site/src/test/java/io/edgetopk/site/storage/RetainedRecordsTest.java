@@ -157,6 +157,22 @@ final class RetainedRecordsTest {
                 .containsExactly("3..3");
     }
 
+    /** The header of the next block bounds the lost record by the corrected clock. The expected gap is 1..1. */
+    @Test
+    void knownBugLostRecordThatAWrongClockDatedAheadIsNoGap() throws IOException {
+        retainFields(FIELDS, RETENTION);
+        commitRows(START_MS + 60_000, "/a lost");
+        fixture.open(fixture.disk.killProcess());
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 20_000, 0, 0));
+        commitRows(START_MS + 20_000, "/a c1");
+        maintainAt(START_MS + 20_000);
+
+        Cut cut = runQuery(Map.of(), START_MS + 60_000, START_MS + 61_000);
+
+        assertThat(formatKeys(cut)).isEmpty();
+        assertThat(formatGaps(cut)).isEmpty();
+    }
+
     @Test
     void recordsOfAnotherBranchOfTheLogAreNotCounted() throws IOException {
         retainFields(FIELDS, RETENTION);
