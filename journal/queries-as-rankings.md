@@ -1,0 +1,71 @@
+# A query is an internal ranking
+
+## Problem
+
+A query ranks a past interval over the [retained records](retained-records.md). Its answer must be exact and proved, cost about 10 kB a
+site, and survive a failover and the restart of a site.
+
+## Options
+
+Only the last was built. The others were judged on paper.
+
+| Option | Why not |
+|---|---|
+| Send the matching records to the coordinator | One popular object has millions of them, and a link has 256 kbit/s |
+| A protocol of its own: each site's top keys, a threshold, then the missing counts | A second algorithm beside the verifier, with its own messages, flow control and failover |
+| **An entry of the catalog, whose cut comes from a scan** | Chosen. It needs no new message, and the files of a site that retains nothing are unchanged |
+
+The price is that each query sends the whole catalog to every site twice, at its start and its end, and takes a share of the entry limit.
+With 100 rankings that would exceed the query's own traffic. Sending only the change of the catalog would remove the first cost.
+
+## Decisions along the way
+
+- **The scan runs beside the reporter.** A scan as the reporter's task would have delayed every other ranking. The site reports an empty cut
+  until the scan ends.
+- **The end of the window is the progress.** I first meant to signal the end of the scan by the window's start. A site that restarts must
+  scan again, and a start cannot go back.
+- **Bounds instead of spills.** Five minutes can have tens of millions of distinct keys. Sorted runs on disk would need space that the records
+  may have taken, and a pass for each partition of the keys multiplies the scan. The verifier needs only the large counts and a bound on the rest. So a
+  table has the first keys exactly, and buckets sum the others. Further passes run only when a plan or a round needs them.
+- **The second pass was too full.** It admits the buckets with the highest sums, and I sized it by the mean number of keys in a bucket. Those buckets have more
+  keys than the mean, so large keys found no room. Each now counts as the mean plus four deviations.
+
+## Measurements
+
+Eight real sites on one overloaded machine, with 5 million records in all and k = 20. One run each. The bytes are TLS bytes of one
+site in both directions, during the query.
+
+| Query | Seconds | Bytes a site |
+|---|---|---|
+| The top object's clients | 1.3 | 1,568 |
+| Its statuses | 1.3 | 982 |
+| All keys | 4.3 | 1,644 |
+| All keys, by bytes | 5.1 | 2,020 |
+| All clients | 1.6 | 1,060 |
+| 50,000 clients a site, Pareto-distributed, each at one site | 1.1 | 2,501 |
+| 5,000 clients a site, each with 20 to 30 requests | 3.4 | 34,605 |
+| 400,000 clients a site, each with one request | `blocked` after 63 | 2,283 |
+
+Skewed traffic meets the target of 10 kB. Flat traffic does not, as for any ranking. Nothing was measured at 400 sites.
+
+## What the simulator found
+
+It recounts every answer from the events, the watermarks and the gaps. Three of the first 361 seeds with queries failed:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 212 | A site still saved events after its retirement. The checker expected the answer to name it | The checker exempts a site that was retired before the interval |
+| 843 | Lost records had been dated ahead by a wrong clock | [A wider bound, and a known issue](retained-records.md#no-index-and-no-recovery). The checker allows that only for events that are dated over 2 s ahead |
+| 411 | At a low entry limit, each query changed the rankings' shares, and they stayed `resolving` beyond the deadline | None in the product: it is a known issue. After the faults, only runs with the default limit go on querying |
+
+## Backfill is not built
+
+A new window could start full from the same records. A query's counts cannot serve for that: they are bounded, and have no panes. The design is:
+
+1. The site replays the retained records before the ranking's first position into staged panes. It logs them in steps, as a merge does, so that
+   mirrors get them and a crash resumes. They do not advance the watermark.
+2. One record commits them, and lowers the ranking's first position to the end of the last gap. Each event then counts once.
+3. The coordinator shortens the site's [adoption gap](adoption-gap.md) when a report has that lower position. A site that was cut off during the creation does the same.
+
+It changes the log's format, the recovery and the simulator's oracle. A replay needs a pass without a filter, which took 6.3 s for 12 million
+records, so the target of 30 s for 60 million leaves no time for the counting.

@@ -1,0 +1,68 @@
+# The layout of retained records
+
+## Problem
+
+A ranking counts from its creation, so nobody could ask afterwards who had requested a key. Each site now keeps some fields of its
+records. The targets, at 200,000 records/s with seven fields, were 0.15 core, 40 bytes a record, 3 s for one object's clients over
+60 million records, and half of DuckDB's CPU time for storing the records and answering ten such queries.
+
+## Options
+
+`benchmarks/records --seconds 60` has 12 million records, and checks every answer. These are CPU times of one run each, on a machine
+with a load average of about 100 on 32 cores, so only their ratios mean much. The first query includes the JIT's warm-up.
+
+| Layout | Cores to retain | Bytes a record | Top object's clients, s | Other objects, mean s | All objects, s | Retain and ten queries, s |
+|---|---|---|---|---|---|---|
+| **Columns, with a dictionary for each block** | 0.43 | **33.9** | 1.80 | **0.58** | 6.3 | **32.6** |
+| DuckDB 1.4.1, one thread | 0.81 | 60.5 | **1.19** | 0.78 | **3.2** | 56.8 |
+| Request bodies as zstd frames | **0.18** | 49.5 | 12.80 | 8.91 | 31.8 | 104.0 |
+
+Bodies are the cheapest to keep, but every query parses every line again, and they hold the fields that the operator did not choose to
+retain. DuckDB is twice as fast without a filter. It would add a native engine and a second implementation of conditions and keys. It is
+loaded from a file of tab-separated values here; its appender was not tried.
+
+The size met its target. The comparison with DuckDB missed it, at 57%, and so did the cost of retaining, by a factor of three on that
+machine. ClickHouse was not measured.
+
+## The bottleneck of retaining
+
+| Work | µs a record |
+|---|---|
+| Dictionary lookups | 0.74 |
+| The JIT compiler, over that short run | 0.4 |
+| zstd | 0.35 |
+| Copying and comparing values | 0.3 |
+| Parsing the six fields that `default` does not need | 0.25 |
+| Hashing | 0.16 |
+| Copying the fields on the HTTP thread | 0.1 |
+
+The target is 0.75 µs in all, and a record needs seven lookups. I guessed that they wait for the cache, and that smaller blocks would
+help. They did not (8 million records):
+
+| Records in a block | 4,000 | 8,000 | 16,000 | **32,000** | 65,000 |
+|---|---|---|---|---|---|
+| Bytes a record | 39.7 | 37.7 | 35.6 | 33.9 | 32.1 |
+| Other objects, mean s | 0.45 | 0.42 | 0.38 | 0.45 | 0.43 |
+
+All five took 0.50 to 0.52 core. The next thing to try is to store a field whose values rarely repeat without a dictionary.
+
+## Finding one value
+
+The first version decompressed each block's whole dictionary of keys to find one object, and lost to DuckDB: 0.76 s against 0.55 s for 6
+million records. A fingerprint of 16 bits for each value would cost about 3 bytes a record. Splitting a large dictionary into 16
+parts by hash costs 0.5, and a match decompresses one part. A later run with twice as many records took 0.58 s against 0.78 s.
+
+## No index and no recovery
+
+The store could have been synced with the log, but an acknowledgement must not wait for it. It could have kept a manifest of its gaps,
+but each way of losing data would then have to update that: a crash, a full disk, a damaged block, a restored log, a mirror's recovery and
+a merge. Instead a block names its positions and their incarnation, and whatever a scan does not find is a gap.
+
+The hard part is to tell whether a gap can have records of the interval, because the missing records have no times. Reporting every gap
+would make every answer `degraded` as soon as the first records expire. So each header bounds the times of all earlier positions.
+
+| Failure | Change |
+|---|---|
+| That bound came from the times that the site keeps until the leader has judged its clock. The judgement dropped them, so a gap could go unreported | The bound survives the judgement |
+| Simulator seed 843: lost records had been dated ahead by a wrong clock, beyond the bound | The bound has the tolerance of clocks added. A larger error remains a known issue |
+| SIGTERM was a crash to a site, which loses nothing from the log. It left a gap at each restart | A site now writes its open block before it exits |
