@@ -112,7 +112,9 @@ final class QueryOptions {
     private void logProgress(double progress) {
         if (System.nanoTime() - progressLoggedNanos > PROGRESS_INTERVAL_NANOS) {
             progressLoggedNanos = System.nanoTime();
-            LOG.info("The sites have scanned {}% of their records{}", (int) (100 * progress), progress < 1 ? "" : "; proving the order");
+            LOG.info(
+                    "The sites have scanned {}% of their records{}",
+                    (int) (100 * progress), progress < 1 ? "" : "; proving the order");
         }
     }
 
