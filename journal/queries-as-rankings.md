@@ -15,8 +15,8 @@ Only the last was built. The others were judged on paper.
 | A protocol of its own: each site's top keys, a threshold, then the missing counts | A second algorithm beside the verifier, with its own messages, flow control and failover |
 | **An entry of the catalog, whose cut comes from a scan** | Chosen. It needs no new message, and the files of a site that retains nothing are unchanged |
 
-The price is that each query sends the whole catalog to every site twice, at its start and its end, and takes a share of the entry limit.
-With 100 rankings that would exceed the query's own traffic. Sending only the change of the catalog would remove the first cost.
+The price is that each query changes the catalog of every site twice, at its start and its end, and takes a share of the entry limit.
+The measurements below sent the whole catalog each time. Sites now get only its changes.
 
 ## Decisions along the way
 
