@@ -96,3 +96,11 @@ A snapshot retains the rows instead of copying them, which takes the protocol th
 A batch has each key's bytes once. Names that an earlier batch had already are 3% of a steady log at 4,000 sites, and 23% of a start (35 of 156 MB), before locators.
 A dictionary would make an entry unreadable without the state, so none was built. If it is needed: refer to a key that the ranking's `KeyTable` has by its locator,
 resolve all references before the batch is applied, and treat a report with an unresolved one as outdated.
+
+## Real replicas
+
+Two runs of modelled sites against replicas on 8 cores each, with 180 ms round trips, before the last changes above (the skipped keepalives, the bounded pool,
+the JVM options and the lookup by hash). At 4,000 x 6 the leader took 3.3 cores and 3.1 GB, and a follower 1.9 cores. At 400 x 100 the leader took 4.2 cores and 3.8 GB.
+
+In their flight recordings decoding was 12 to 18% of the leader's samples, the sums 10 to 18%, and the planner's pass 4 to 7%. *Not expected:* naming the sites that block
+an unproved ranking took 17 and 23%. It read the rows of every site, for each of two publications and again at each change of a stale flag. A scope now keeps that result, and reads the key ids first.

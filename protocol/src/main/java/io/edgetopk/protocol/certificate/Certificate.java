@@ -232,7 +232,7 @@ public record Certificate(
 
     /** A locator's entry bounds the counts of its names only from above. */
     public long getLowerBound(Entry entry) {
-        return entry.key().isLocator() ? 0 : getLowerBound(getEstimate(entry), getGuardWidth(entry));
+        return entry.isLocator() ? 0 : getLowerBound(getEstimate(entry), getGuardWidth(entry));
     }
 
     public static long getLowerBound(long estimate, long guardWidth) {

@@ -28,6 +28,7 @@ public final class RankingScope {
     private final VerificationResult result;
     private final @Nullable BigInteger total;
     private final int siteCapacity;
+    private @Nullable Blockage blockage;
 
     /** Why a ranking cannot be proved, and the sites responsible. */
     record Blockage(BlockedReason reason, List<String> siteIds) {}
@@ -115,7 +116,15 @@ public final class RankingScope {
                         || certificate.getCapacityUnits() > siteCapacity / 2);
     }
 
+    /** The first call can read every certificate. Two publications and each change of a stale flag share its result. */
     Blockage explainBlockage(SiteTable table) {
+        if (blockage == null) {
+            blockage = findBlockage(table);
+        }
+        return blockage;
+    }
+
+    private Blockage findBlockage(SiteTable table) {
         if (!mergedSites.conflictingSiteIds().isEmpty()) {
             return new Blockage(BlockedReason.MERGE_CONFLICT, mergedSites.conflictingSiteIds());
         } else if (result.limitReached()) {
@@ -192,20 +201,25 @@ public final class RankingScope {
     private static boolean isImprecise(
             IndexedCertificate indexed, BitSet unprovedIds, BitSet locatorIds, int unprovedCount) {
         Certificate certificate = indexed.certificate();
-        Entry entry = certificate.createEntryView();
-        int trackedCount = 0;
-        for (int index = 0; index < indexed.keyIds().length; index++) {
-            int id = indexed.keyIds()[index];
-            if (unprovedIds.get(id) || locatorIds.get(id)) {
+        int[] keyIds = indexed.keyIds();
+        // The ids take a tenth of the memory of the rows, so they are read first.
+        if (certificate.getBorder() > 0 || certificate.limits().dormancyThreshold() > 0) {
+            int trackedCount = 0;
+            for (int id : keyIds) {
                 trackedCount += unprovedIds.get(id) ? 1 : 0;
-                entry.moveTo(index);
-                if (certificate.getLowerBound(entry) < certificate.getUpperBound(entry)) {
-                    return true;
-                }
+            }
+            if (trackedCount < unprovedCount) {
+                return true;
             }
         }
-        boolean mayHaveOffsets = certificate.limits().dormancyThreshold() > 0;
-        return (certificate.getBorder() > 0 || mayHaveOffsets) && trackedCount < unprovedCount;
+        Entry entry = certificate.createEntryView();
+        for (int index = 0; index < keyIds.length; index++) {
+            if ((unprovedIds.get(keyIds[index]) || locatorIds.get(keyIds[index]))
+                    && certificate.getLowerBound(entry.moveTo(index)) < certificate.getUpperBound(entry)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<String> getIds(List<RankedSite> sites) {
