@@ -98,6 +98,24 @@ class NewRankingTest {
                 .allMatch(site -> site.registration.catalog().equals(cluster.coordinator.getCatalog()));
     }
 
+    /** The second update omits the changed ranking, which a site that applied it to its older catalog would never see. */
+    @Test
+    void siteThatHasMissedAnUpdateAsksForTheWholeCatalog() {
+        TestSite site = cluster.sites.get(0);
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h", "k", 2))));
+        cluster.runFor(3000);
+        cluster.extraDelayMs =
+                (receiver, message) -> receiver == site && message instanceof Message.CatalogUpdate ? 60_000 : 0;
+        cluster.commit(Commands.putRanking("recent", RankingDefinition.fromFields(Map.of("window", "1h", "k", 3))));
+        cluster.runFor(100);
+        cluster.extraDelayMs = (receiver, message) -> 0;
+
+        cluster.commit(Commands.deleteRanking("default"));
+        cluster.runFor(3000);
+
+        assertThat(site.registration.catalog()).isEqualTo(cluster.coordinator.getCatalog());
+    }
+
     @Test
     void plannerWaitsForTheFirstReportsOfAQuorum() {
         cluster.commit(Commands.deleteRanking("default"));

@@ -14,10 +14,11 @@ import java.util.Map;
  * A catalog, relative to an earlier one that the receiver has. A whole catalog of 100 rankings would occupy a link of 256 kbit/s
  * for half a second at each creation and each closing of a period.
  *
+ * @param baseVersion the version of the earlier catalog
  * @param changes the catalog without the entries and sites that are the same in the earlier one
  * @param entryIds those of all its entries, in their order
  */
-public record CatalogDelta(RankingCatalog changes, List<Integer> entryIds) {
+public record CatalogDelta(int baseVersion, RankingCatalog changes, List<Integer> entryIds) {
     public static CatalogDelta compute(RankingCatalog earlier, RankingCatalog catalog) {
         Map<Integer, Entry> known = indexEntries(earlier);
         List<Entry> changedEntries = catalog.allEntries().stream()
@@ -27,13 +28,18 @@ public record CatalogDelta(RankingCatalog changes, List<Integer> entryIds) {
                 .filter(site -> !site.equals(earlier.sites().get(site.siteId())))
                 .toList();
         return new CatalogDelta(
+                earlier.version(),
                 new RankingCatalog(catalog.version(), changedEntries, catalog.builtInFollowsOptions())
                         .withSites(changedSites),
                 catalog.allEntries().stream().map(Entry::id).toList());
     }
 
+    public boolean isBasedOn(RankingCatalog earlier) {
+        return earlier.version() == baseVersion;
+    }
+
     /**
-     * Returns the whole catalog.
+     * Returns the whole catalog. This must be {@linkplain #isBasedOn based on} {@code earlier}.
      *
      * @throws MalformedDataException if {@code earlier} lacks an entry that this omits
      */
@@ -54,15 +60,17 @@ public record CatalogDelta(RankingCatalog changes, List<Integer> entryIds) {
     }
 
     public void write(BitWriter writer) {
+        writer.writeBits(baseVersion, Integer.SIZE - 1);
         changes.write(writer);
         writer.writeList(entryIds, id -> writer.writeBits(id, Integer.SIZE - 1));
     }
 
     public static CatalogDelta read(BitReader reader) {
+        int baseVersion = (int) reader.readBits(Integer.SIZE - 1);
         RankingCatalog changes = RankingCatalog.read(reader);
         List<Integer> entryIds = reader.readList(() -> (int) reader.readBits(Integer.SIZE - 1));
         checkRange("ranking count", entryIds.size(), 0, RankingCatalog.MAX_ENTRIES);
-        return new CatalogDelta(changes, entryIds);
+        return new CatalogDelta(baseVersion, changes, entryIds);
     }
 
     private static Map<Integer, Entry> indexEntries(RankingCatalog catalog) {

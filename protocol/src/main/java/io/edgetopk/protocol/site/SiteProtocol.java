@@ -395,6 +395,10 @@ public final class SiteProtocol implements LinkProtocol {
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
     private void handleCatalogUpdate(long linkId, Reporter session, CatalogUpdate update, long nowMs, Output output) {
         Registration saved = log.getRegistration().orElseThrow();
+        if (!update.delta().isBasedOn(saved.catalog())) {
+            requestNewSession(linkId, output);
+            return;
+        }
         Registration received = new Registration(
                 saved.clusterId(),
                 saved.generation(),
@@ -406,8 +410,7 @@ public final class SiteProtocol implements LinkProtocol {
         RankingCatalog counted = received.getReportedRankings();
         if (saved.catalog().isNewerThan(received.catalog())
                 || !answersLatestHello(update.streams(), findAddedRankings(session, counted))) {
-            closeReporter();
-            sendHellos(List.of(linkId), output);
+            requestNewSession(linkId, output);
             return;
         }
         session.retainRankings(counted);
@@ -418,6 +421,11 @@ public final class SiteProtocol implements LinkProtocol {
                         update,
                         !session.isLate(update, nowMs),
                         isCreationTimeAhead(saved, received, nowMs)));
+    }
+
+    private void requestNewSession(long linkId, Output output) {
+        closeReporter();
+        sendHellos(List.of(linkId), output);
     }
 
     /** A leader whose clock is ahead dates a ranking after batches that followed its creation. */
