@@ -48,7 +48,11 @@ final class CutSchedule {
 
     static final long FIRST_CUT_DELAY_MS = 350;
     /** A report and a round at 300 ms, with their commits. */
-    private static final long MIN_YOUNG_INTERVAL_MS = 850;
+    private static final long MIN_INTERVAL_MS = 850;
+    /** The same for the first cuts after a round, whose reports have many new keys. Only a shorter interval reaches the ticks' phase. */
+    private static final long MIN_FIRST_INTERVAL_MS = 1050;
+
+    private static final int FIRST_INTERVAL_COUNT = 2;
 
     private static final long POLL_INTERVAL_MS = 50;
     /** A period's last cut is this long before its end. A tick that is up to twice as early serves as that cut. */
@@ -67,6 +71,7 @@ final class CutSchedule {
     private boolean isNewPeriod;
     private boolean hasSkippedTick;
     private boolean hasRound;
+    private int deferredCutCount;
     private long sealedAtMs;
 
     CutSchedule(LongSupplier logWatermark) {
@@ -93,8 +98,8 @@ final class CutSchedule {
         if (phase == Phase.BEFORE_FIRST_CUT || phase == Phase.AWAITING_PLAN) {
             hasSkippedTick = true;
             return false;
-        } else if (phase == Phase.REALIGNING && nowMs < sealedAtMs + MIN_YOUNG_INTERVAL_MS) {
-            deadlineMs = sealedAtMs + MIN_YOUNG_INTERVAL_MS;
+        } else if (phase == Phase.REALIGNING && nowMs < getEarliestCutMs()) {
+            deadlineMs = getEarliestCutMs();
             return false;
         } else if (phase == Phase.REALIGNING) {
             setPhase(Phase.REGULAR, Long.MAX_VALUE);
@@ -125,16 +130,19 @@ final class CutSchedule {
             case BEFORE_FIRST_CUT -> {
                 hasSkippedTick = false;
                 hasRound = false;
+                deferredCutCount = 0;
                 setPhase(Phase.AWAITING_PLAN, nowMs + tickMs);
                 return DueCut.EXTRA;
             }
             case AWAITING_PLAN -> {
                 isNewPeriod = false;
                 setPhase(hasRound ? Phase.REALIGNING : Phase.REGULAR, Long.MAX_VALUE);
-                return hasSkippedTick || hasRound ? DueCut.DEFERRED : DueCut.NONE;
+                // A second cut of the same records would make the site seem idle.
+                return hasSkippedTick || (hasRound && hasLogGrown()) ? DueCut.DEFERRED : DueCut.NONE;
             }
             case REALIGNING -> {
                 deadlineMs = Long.MAX_VALUE;
+                deferredCutCount++;
                 return DueCut.EXTRA;
             }
             default -> {
@@ -166,6 +174,14 @@ final class CutSchedule {
         }
     }
 
+    private long getEarliestCutMs() {
+        return sealedAtMs + (deferredCutCount < FIRST_INTERVAL_COUNT ? MIN_FIRST_INTERVAL_MS : MIN_INTERVAL_MS);
+    }
+
+    private boolean hasLogGrown() {
+        return logWatermark.getAsLong() > sealedWatermark;
+    }
+
     private void startPeriod(long startMs) {
         isNewPeriod = true;
         setPhase(Phase.BEFORE_FIRST_CUT, startMs + FIRST_CUT_DELAY_MS);
@@ -173,7 +189,7 @@ final class CutSchedule {
 
     private void pollLog(long nowMs) {
         if (phase == Phase.AWAITING_RECORDS) {
-            boolean hasGrown = logWatermark.getAsLong() > sealedWatermark;
+            boolean hasGrown = hasLogGrown();
             setPhase(
                     hasGrown ? Phase.BEFORE_FIRST_CUT : phase,
                     nowMs + (hasGrown ? FIRST_CUT_DELAY_MS - POLL_INTERVAL_MS : POLL_INTERVAL_MS));
