@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A new leader whose predecessor has failed in a round. */
@@ -53,6 +56,35 @@ class InheritedRoundTest {
                         .anyMatch(old ->
                                 old.key().equals(entry.key()) && old.getRule().equals(entry.getRule())));
         assertThat(listEntries()).filteredOn(Entry::isWatched).hasSizeGreaterThan(K);
+    }
+
+    @Test
+    void firstPlansOfManyProvedRankingsTakeSeveralTicks() {
+        TestCluster large = new TestCluster(40, new CoordinatorSettings(1, false, 1_000_000));
+        large.checksRestoredReplica = false;
+        int rankingCount = 30;
+        for (int index = 1; index < rankingCount; index++) {
+            large.commit(Commands.putRanking(
+                    "ranking-" + index, RankingDefinition.fromFields(Map.of("window", "1h", "k", 1))));
+        }
+        sendTraffic(large, 8000);
+
+        large.failOver();
+        sendTraffic(large, 500);
+        assertThat(large.getAnswer().status()).isEqualTo(Answer.Status.LIVE);
+        assertThat(large.coordinator.getStatistics().plans()).isEqualTo(25);
+        sendTraffic(large, 2000);
+        assertThat(large.coordinator.getStatistics().plans()).isGreaterThanOrEqualTo(rankingCount);
+    }
+
+    private static void sendTraffic(TestCluster target, long durationMs) {
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 500) {
+            for (TestSite site : target.sites) {
+                site.add("first", 1000);
+                site.add("second", 900);
+            }
+            target.runFor(500);
+        }
     }
 
     private List<Entry> listEntries() {

@@ -126,9 +126,13 @@ public final class Planner {
         return updateFromTrends(input, limits);
     }
 
+    /** Returns true if reports at {@code nowMs} are late ones of a tick for which {@link #update} has found the order proved. */
+    public boolean hasMonitoredTick(long nowMs) {
+        return state == State.MONITORING && nowMs - LATE_REPORT_INTERVAL_MS < updatedAtMs;
+    }
+
     private Decision updateFromTrends(PlannerInput input, Limits limits) {
-        boolean isSameTick = input.nowMs() - LATE_REPORT_INTERVAL_MS < updatedAtMs;
-        if (isSameTick && input.isProved() && state == State.MONITORING && limits.equals(targets.limits())) {
+        if (hasMonitoredTick(input.nowMs()) && input.isProved() && limits.equals(targets.limits())) {
             return new Decision(targets, false, Set.of());
         }
         updatedAtMs = input.nowMs();

@@ -78,6 +78,9 @@ final class PlanDispatcher {
         }
     }
 
+    /** A new leader's first plan replaces a whole watch list, and the next report answers it with as many counts. */
+    private static final int MAX_FIRST_PLANS_PER_TICK = 1000;
+
     private final RankingRegistry registry;
     private final TickSchedule schedule;
     private final ReachabilityMonitor reachability;
@@ -92,6 +95,8 @@ final class PlanDispatcher {
     private final Set<Session> sendingSessions = new LinkedHashSet<>();
 
     private long nextSendMs = Long.MAX_VALUE;
+    private long firstPlansResetMs = Long.MIN_VALUE;
+    private int firstPlanCount;
     private long roundCount;
     private long planCount;
 
@@ -171,16 +176,35 @@ final class PlanDispatcher {
         }
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             RankingLeader ranking = getRanking(entry.id());
-            if (changesAll || certifiedIds.contains(entry.id())) {
-
+            if (changesAll
+                    || (certifiedIds.contains(entry.id())
+                            && (ranking.hasIncompletePlans || !ranking.planner.canIgnoreReports(nowMs)))) {
                 ranking.markChanged();
             }
             ranking.planner.handleCommitted(nowMs);
-            boolean awaitsFirstSession = !ranking.planner.hasTargets() && sessions.isEmpty();
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, nowMs)) {
-                dueRankingIds.add(entry.id());
+            boolean awaitsFirstSession =
+                    !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
+            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
+                if (ranking.planner.canKeepInheritedRules()
+                        && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
+                    ranking.markChanged();
+                } else {
+                    dueRankingIds.add(entry.id());
+                }
             }
         }
+    }
+
+    /** Returns false if a new leader has used this tick's share of first plans, which one ranking always fits. A tick's commit can be early. */
+    private boolean tryReserveFirstPlans(int siteCount, long nowMs) {
+        if (nowMs >= firstPlansResetMs) {
+            firstPlansResetMs = nowMs + schedule.getTickMs() * 3L / 4;
+            firstPlanCount = 0;
+        } else if (firstPlanCount + siteCount > MAX_FIRST_PLANS_PER_TICK) {
+            return false;
+        }
+        firstPlanCount += siteCount;
+        return true;
     }
 
     /**

@@ -20,6 +20,15 @@ final class RankingLeader {
     /** The planner waits this long for the log to take the reports of an extra cut, as their verification does. */
     private static final long MAX_EXTRA_CUT_QUEUE_MS = 1500;
 
+    /**
+     * A planner's run takes time for each certificate, and an unproved ranking could have one after every batch. So in a large
+     * cluster it pauses this long for each {@link #CERTIFICATES_PER_PAUSE} of all rankings, but for less than a tick.
+     */
+    private static final long PAUSE_MS = 100;
+
+    private static final int CERTIFICATES_PER_PAUSE = 6000;
+    private static final long MAX_PAUSE_MS = 500;
+
     final RankingState state;
     final boolean isInternal;
     final RankingPlanner planner;
@@ -41,6 +50,7 @@ final class RankingLeader {
     /** True from the first report of an extra cut until the planner has run. */
     private boolean isCollectingExtraCuts;
 
+    private long earliestRunMs = Long.MIN_VALUE;
     private int maxMissingReplies;
     private long awaitDeadlineMs = Long.MIN_VALUE;
     private long roundDeadlineMs = Long.MIN_VALUE;
@@ -120,8 +130,13 @@ final class RankingLeader {
         hasChanged = true;
     }
 
-    /** Returns true if the planner should run after this commit. */
-    boolean takePlannerRun(Batcher batcher, long nowMs) {
+    /** A new leader's targets for no site would replace the rules that the sites can inherit when they return. */
+    boolean hasLostAllSites() {
+        return !state.sites.isEmpty() && state.getReachableScope().sites().isEmpty();
+    }
+
+    /** Returns true if the planner should run after this commit. The catalog has {@code rankingCount} entries. */
+    boolean takePlannerRun(Batcher batcher, int rankingCount, long nowMs) {
         if (awaitsExtraCuts(nowMs)) {
             batcher.verifyBy(state.id, extraCutDeadlineMs);
             return false;
@@ -132,9 +147,17 @@ final class RankingLeader {
                         && batcher.hasQueuedReports(state.id))
                 || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
-        hasChanged &= !isDue;
-        isCollectingExtraCuts &= !isDue;
-        return isDue;
+        if (!isDue) {
+            return false;
+        } else if (nowMs < earliestRunMs) {
+            batcher.verifyBy(state.id, earliestRunMs);
+            return false;
+        }
+        hasChanged = false;
+        isCollectingExtraCuts = false;
+        long pauseCount = (long) state.sites.size() * rankingCount / CERTIFICATES_PER_PAUSE;
+        earliestRunMs = nowMs + Math.min(MAX_PAUSE_MS, pauseCount * PAUSE_MS);
+        return true;
     }
 
     private boolean awaitsExtraCuts(long nowMs) {

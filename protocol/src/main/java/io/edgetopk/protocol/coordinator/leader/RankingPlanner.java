@@ -146,6 +146,22 @@ final class RankingPlanner {
         }
     }
 
+    /** Returns true if the reports just committed are late ones of a planned tick, and have left the order proved. */
+    boolean canIgnoreReports(long nowMs) {
+        return planner.hasMonitoredTick(nowMs) && isProved();
+    }
+
+    /** Returns true if this leader has not planned yet, and the rules of its predecessor prove the order. */
+    boolean canKeepInheritedRules() {
+        return !hasTargets && isProved() && ranking.getReachableScope().result().getKthEstimate() > 0;
+    }
+
+    private boolean isProved() {
+        return !ranking.needsVerification()
+                && ranking.getAllScope().result().isProved()
+                && ranking.getReachableScope().result().isProved();
+    }
+
     Targets getTargets() {
         return builder.getTargets();
     }
