@@ -40,3 +40,9 @@ The three changes were measured together, and on larger machines: 8 cores a coor
 instead of 4, with a larger MTU. The leader closed about 300 links, none for a backlog, and was live after 63 s. The site
 machines were then the limit: 80 JVMs compiling on 5 cores, with load averages of 50 to 150, and half of the sites late in
 every tick. `full-scale-run.md` has the later runs. `OverloadTest` repeats the case with a slow log.
+
+## The fixed rate was the next limit
+
+8 MB/s for all sites is 2 kB/s for each of 4,000, and a start of six rankings needs about 1,800 entries a site. The limit also applied
+when the leader had idle cores. `FlowController` now sets no limit until the log has been saturated for a second, and then the
+throughput that it has measured, with 8 MB/s as the floor.

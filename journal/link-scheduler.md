@@ -111,8 +111,19 @@ With 40 of 400 real sites cut off, there were two rounds a second. The keys that
 the exact ones. They are now asked for only when the ranking over the reachable sites is unproved. `six-lost-1 --workload cdn-crowd`, 60 sites: 0.68
 rounds/s and 2.15 messages/s fell to 0.09 and 1.53. The complete answers were blocked about as long as before.
 
+## 100 rankings on 256 kbit/s
+A tick of 100 rankings fills the link for a few hundred milliseconds. The routine lane now holds 0.6 s of the link, and is paced.
+
+*Wrong guess:* that the late answers that remained came from the lane's size. The leader asked 1.4 times a second for datagrams that were
+still queued behind their own burst, and each answer lengthened the queue. Its timeout now allows for the bytes of the site's last tick, and a
+site repeats no frame that cannot have left yet. A catalog update also carried all 100 definitions to every site, ahead of that tick's plans.
+It now carries the difference. `rankings-100`, three sites at 80, 180 and 300 ms:
+
+| | IP bytes/s a site | Longest steady delay | Start |
+|---|---|---|---|
+| Before | 12,800 | 2.3 to 2.8 s | 35 s |
+| After | 7,400 | 1.95 s | 10 s |
+
 ## Still open
-- A new ranking's first cut can hold 5 ms of events, and its keys are then sent for nothing. Skipping that tick would make a small cluster's first
-  answer later than 2 s.
 - A sparse ranking must send every key until its k-th count exceeds the number of sites ([report coding](report-coding.md)).
 - One round fits in 2 s at 300 ms with a repaired report, and two do not. Sealing earlier at distant sites would gain about 0.1 s.

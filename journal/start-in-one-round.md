@@ -1,0 +1,67 @@
+# A start in one round
+
+## Problem
+
+Counts *start* with a cluster's first events, with a new ranking and with each calendar period. On 400 real sites the first events
+took 6.5 s, in seven rounds one after another ([where the time goes](where-the-time-goes.md)). Two seconds hold one report and one
+round at 300 ms. The seven came from four things:
+
+1. The first cut was at the next tick. It held between 5 ms and a whole tick of events, so it named the wrong keys or came too late.
+2. Capacity doubled from round to round.
+3. The planner forecast slopes from one cut, and watched too few keys.
+4. The first keys waited in the bulk lane, under a fixed rate for all sites together.
+
+## The model had to be wrong in the same way first
+
+`benchmarks/wan` charged the leader only for entries, and showed none of this. It now also charges 160 ns for each byte of a report,
+half as much for a plan's, three times both while the JIT is cold, and readers. With 400 sites and the protocol of 0.4.0:
+
+| Longest delay, s | Real processes | Model |
+|---|---|---|
+| The first events | 6.5 | 6.03 |
+| A new hour | 2.75 | 2.59 |
+| A period is closed | 2.41 | 1.80 |
+| Five rankings are created: the others; their own | 3.1; 11.9 | 3.63; over 15 |
+
+## Design
+
+`CutSchedule` seals the first cut a fixed time after the start, whatever the phase of the ticks, and seals no second cut until the
+plan arrives. The leader collects these extra cuts like a tick's. `YoungPlanner` forecasts nothing: it sets the borders and makes every
+key exact whose upper bound reaches 0.75 of the k-th count. That proves the first cut, and with its margin the next ones. After five
+ticks the trends exist, and the usual planner takes over.
+
+The time of the first cut, with 400 simulated sites, locators and a leader at 50 ns an entry and 80 ns a byte
+(`benchmarks/wan first-events --entry-nanos 50 --byte-nanos 80 --cold-factor 1`):
+
+| First cut | Longest delay by seed, s |
+|---|---|
+| 500 ms | 2.85, 1.87, 2.87 |
+| 350 ms | 1.89, 1.93, 2.20 |
+| **350 ms, and 850 ms at least until the next** | 1.70, 1.80, 1.87, 1.90 |
+
+The result is bimodal. If the next tick's cut arrives before the round's last reply, it replaces the cut that the round was to prove,
+and a whole tick is lost. `new-hour` takes 1.84 s in two seeds.
+
+*Wrong guess:* that steps alone were the limit, so that names would do. With names, one round and the costs of 0.4.0, the first events
+still took 4.8 s, and 2.2 s with a cheap leader. A first report of names exceeds a burst of datagrams and uses TCP, and among hundreds of
+sites one always loses a last segment. Locators make it fit the routine lane, whose losses are repaired in one round trip.
+
+*Wrong guess:* that the overshoot of entries at 4,000 sites (14 million against 7.4 million later) came from the young borders. Sites whose
+sessions had been replaced reported before their new session's first plan, under the initial limits. A site now waits for that plan.
+With 1,200 modelled sites on real coordinators, the peak is then 2.33 million against 2.25 million.
+
+## A new leader
+
+A new leader has no trends either, and its first round replaced every site's watch list. It now adds only the unproved keys to the
+lists that the sites have (`InheritedRoundTest`).
+
+## The cost of plans
+
+A plan's targets are computed once for a ranking, and mapped to handles for each site in parallel. A ranking whose targets have not
+changed visits no session. The watch list is refreshed only after a part of its horizon. Six rankings, 16 sites:
+
+| Part of the horizon | IP bytes/s a site | Plans/s |
+|---|---|---|
+| 0 | 427.4 | 0.50 |
+| **0.3** | 426.5 | 0.33 |
+| 0.6 | 421.9 | 0.26 |
