@@ -103,6 +103,7 @@ final class EntrySelection {
         selectLargestKeys(found.largest(), budget.maxLargeKeys());
         retainKeysNearBorder();
         locators.addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes()));
+        locators.retainNamesUnderLocators();
         locators.completeCounts(counts);
     }
 

@@ -89,6 +89,10 @@ final class LocatorPolicy {
         return function;
     }
 
+    boolean isNewCut() {
+        return isNewCut;
+    }
+
     Locators getFunction() {
         return selectFunction(draft.limits());
     }

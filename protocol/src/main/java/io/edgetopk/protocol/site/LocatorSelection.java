@@ -117,6 +117,24 @@ final class LocatorSelection {
     }
 
     /**
+     * Keeps, until the next cut, each name whose locator has an entry. The planner releases a name that the border would bound as well.
+     * But the locator's bound applies instead and can be looser, so the rounds of one cut could release and request two names in turn for ever.
+     */
+    void retainNamesUnderLocators() {
+        if (policy.isNewCut() || locatorIndexes.length == 0) {
+            return;
+        }
+        List<Key> keys = draft.getKeys();
+        for (int index = entries.retained.nextClearBit(0);
+                index < keys.size();
+                index = entries.retained.nextClearBit(index + 1)) {
+            if (entries.isStated(function.computeLocator(keys.get(index)))) {
+                entries.tryRetain(index);
+            }
+        }
+    }
+
+    /**
      * Sets each locator's element of {@code counts}, once all names are selected. Drops a bound that is no better than the border if
      * the site cannot improve it, because a locator wins the ties that the border can lose.
      */

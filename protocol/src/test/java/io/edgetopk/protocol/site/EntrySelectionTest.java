@@ -3,17 +3,22 @@ package io.edgetopk.protocol.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.FixedPointRatio;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.Plan.Assignment;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.SlackLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EntrySelectionTest {
     private static final long BYTE_BUDGET = 40_000;
@@ -58,6 +63,27 @@ class EntrySelectionTest {
         assertThat(selection.raisedBorder).isEqualTo(expectsDeferral ? count : 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasedNameUnderALocatorStaysUntilTheNextCut(boolean sealsNewCut) {
+        Key name = Key.of("/videos/channel-1/playlist.m3u8");
+        Key locator = Locators.createForCluster(1).computeLocator(name);
+        var plan = new Plan(
+                true,
+                new Limits(0, 10, false),
+                List.of(name, Key.of("/without/a/locator"), locator),
+                List.of(
+                        new Assignment(-3, Rule.createNameRequest(SlackLevel.EXACT)),
+                        new Assignment(-2, Rule.LOCAL),
+                        new Assignment(-1, Rule.LOCAL)));
+        addKeys(1, 10);
+
+        SelectedEntries entries = select(plan, BYTE_BUDGET, sealsNewCut).entries;
+
+        assertThat(entries.isStated(name)).isEqualTo(!sealsNewCut);
+        assertThat(entries.isStated(Key.of("/without/a/locator"))).isFalse();
+    }
+
     private void addKeys(int keyCount, int keyLength) {
         for (int index = 0; index < keyCount; index++) {
             counts.put(Key.of(String.format("%04d", index) + "x".repeat(keyLength - 4)), 1L);
@@ -69,12 +95,14 @@ class EntrySelectionTest {
     }
 
     private EntrySelection select(Limits limits, long deferrableBytes) {
+        return select(new Plan(true, limits, List.of(), List.of()), deferrableBytes, false);
+    }
+
+    private EntrySelection select(Plan plan, long deferrableBytes, boolean sealsNewCut) {
         MapCut cut = new MapCut(counts);
-        Certificate draft = Certificate.EMPTY
-                .adopt(new Plan(true, limits, List.of(), List.of()))
-                .advanceTo(cut.getCoverage(), 0);
+        Certificate draft = Certificate.EMPTY.adopt(plan).advanceTo(cut.getCoverage(), 0);
         var policy = new LocatorPolicy(1);
-        policy.startReport(draft, false, Long.MAX_VALUE);
+        policy.startReport(draft, sealsNewCut, Long.MAX_VALUE);
         return new EntrySelection(
                 draft,
                 DormantOffsets.EMPTY,
