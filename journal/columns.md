@@ -81,7 +81,9 @@ Peak resident memory of a replay of 2,000 sites, with 4.2 million entries after 
 *Wrong guess:* that late marking saves memory. G1 resizes the heap by its use at the end of marking, garbage included, so with 75 and 30 each cycle grew it by a sixth.
 The options are now 55, 25 and 45. The smaller heap has up to three times as much time in pauses: 30 against 10 ms a second.
 
-With locators, that start peaks at 4,477 entries a site, against 1,970 later. The heap is sized by the peak, and G1 hardly shrinks it.
+The heap is sized by the peak of entries, and G1 hardly shrinks it. With the final code, a replay of 4,000 sites (7.7 million entries, 523 MB live) peaked at 1,690 MB
+resident, without links or Raft. It ran under a load average of 227, and took 2.05 cores, with 264 ms of pauses for each second of the log, the longest 187 ms. When
+pauses exceed their goal, G1 shrinks the young generation, which promotes the columns below. Whether that happens on an idle machine is not measured; a larger `NewSize` would trade memory for it.
 
 What the collector still copies is the columns of keys and ids, which 38% of the reports replace. To recycle those too, the id would move into the row, and the coordinator's
 certificates would find their keys in the `KeyTable`. A snapshot would then have to capture that table.
