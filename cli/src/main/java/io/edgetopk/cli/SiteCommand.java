@@ -1,6 +1,7 @@
 package io.edgetopk.cli;
 
 import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.site.HeapPacer;
 import io.edgetopk.site.SiteServer;
 import io.edgetopk.site.SiteServerSettings;
 import io.edgetopk.site.storage.StoreSettings;
@@ -77,6 +78,7 @@ final class SiteCommand implements Callable<Integer> {
     /** An acknowledged event is durable, so a signal waits only briefly, for the retained records that are still in memory. */
     @Override
     public Integer call() throws IOException, InterruptedException {
+        HeapPacer.startThread();
         var server = new SiteServer(createSettings()).enableWarmUp();
         var stopped = new CompletableFuture<Boolean>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
