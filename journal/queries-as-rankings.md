@@ -58,6 +58,14 @@ It recounts every answer from the events, the watermarks and the gaps. Three of 
 | 843 | Lost records had been dated ahead by a wrong clock | [A wider bound, and a known issue](retained-records.md#no-index-and-no-recovery). The checker allows that only for events that are dated over 2 s ahead |
 | 411 | At a low entry limit, each query changed the rankings' shares, and they stayed `resolving` beyond the deadline | None in the product: it is a known issue. After the faults, only runs with the default limit go on querying |
 
+A later sweep had no wrong count in 390 seeds with queries, and two other failures. Both seeds pass since the rankings have reserves, which
+changed the runs, so neither cause is known to be gone.
+
+- Seed 627: a ranking was at the entry limit while a query had a share. When the query ended, the ranking was `resolving`, and its delay was
+  checked before the sites could follow a new plan.
+- Seed 1504: a period's answer was served without a copy at any site, just after an operator had reset the last retired site. A period closes
+  without copies while every site is retired, so the reset probably overtook that proposal.
+
 ## Backfill is not built
 
 A new window could start full from the same records. A query's counts cannot serve for that: they are bounded, and have no panes. The design is:
@@ -67,5 +75,5 @@ A new window could start full from the same records. A query's counts cannot ser
 2. One record commits them, and lowers the ranking's first position to the end of the last gap. Each event then counts once.
 3. The coordinator shortens the site's [adoption gap](adoption-gap.md) when a report has that lower position. A site that was cut off during the creation does the same.
 
-It changes the log's format, the recovery and the simulator's oracle. A replay needs a pass without a filter, which took 6.3 s for 12 million
-records, so the target of 30 s for 60 million leaves no time for the counting.
+It changes the log's format, the recovery and the simulator's oracle. A replay needs a pass without a filter, which took 33.6 s for 60 million
+records, so it would miss its target of 30 s.

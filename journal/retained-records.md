@@ -24,6 +24,20 @@ loaded from a file of tab-separated values here; its appender was not tried.
 The size met its target. The comparison with DuckDB missed it, at 57%, and so did the cost of retaining, by a factor of three on that
 machine. ClickHouse was not measured.
 
+With 60 million records, the columns took 5.4 s for the top object's clients, warm-up included, and a mean of 2.25 s for three other
+objects. All objects took 33.6 s. So a typical object meets the target of 3 s, and the most popular one does not.
+
+A real site at 200,000 lines/s, under the same load, ran `benchmarks/ingest --keys 1000000 --warmup 20 --seconds 20 combined:2000:8:200000`
+alternately without and with `--retain` of the seven fields:
+
+| | Cores | Acknowledgements: p50, ms | p99, ms |
+|---|---|---|---|
+| Without | 0.41, 0.40 | 5.4, 8.7 | 17.4, 25.0 |
+| With | 0.74, 0.69 | 10.8, 9.8 | 28.8, 26.1 |
+
+That is 0.3 core. The HTTP thread takes 0.4 µs more for each line, or 0.8 ms for a batch of 2,000, because it parses and copies the fields
+before the acknowledgement. The runs differ too much to show whether the p99 changes by more than that.
+
 ## The bottleneck of retaining
 
 | Work | µs a record |
