@@ -13,7 +13,7 @@ It was one entry for 1,600 bytes of heap, because a flood of single-use keys giv
 
 | Option | Verdict |
 |---|---|
-| One entry for 128 bytes, and nothing else | Fits, and brings that bug back. It was on main for an hour |
+| One entry for 128 bytes, and nothing else | Fits, and brings that bug back. It was committed first, to allow measurements |
 | Lower the whole limit by 9 for each distinct key | Not built. With all keys distinct the feedback has a gain of 9: an overshoot of 12% takes every ranking's share to 0 |
 | Grant only the room that distinct keys could fill | Not built. 4 million over 24,000 certificates are 166 entries, so a start takes several rounds more |
 | **Divide the heap a second time, at each ranking's own cost per entry** | Chosen. An entry costs 160 bytes and a distinct key 1,440 more, so the worst case is what it was |
@@ -31,6 +31,9 @@ rankings. The simulator found a fault in each of my first two rules:
 | Each ranking holds 6 x k entries a site, oldest first | An idle ranking with k = 100 starved one with k = 1 that needed the entries (3 of 600 seeds). Worse, rankings are often created before the sites join, and filtered ones use a fraction of the reserve |
 | It claims only what it uses and a quarter more | With a limit that just held every key, that quarter came out of another ranking's keys (1 of 1,200 seeds) |
 | **The same, but beyond an equal share only if it uses more or is at `state_limit`** | Chosen. The price is one block of 2 s for a ranking that first outgrows an equal share while the limit is contested |
+
+With a limit of exactly their reserves, the WAN benchmark's six rankings at 25 sites were never blocked in 60 s, and used 55% of it (one seed). The docs
+had advised twice as much.
 
 ## Where a creation is refused
 
