@@ -32,6 +32,16 @@ final class FaultDelayTest {
                 .isLessThanOrEqualTo(PROMISED_SECONDS);
     }
 
+    /** A tick's reports take the leader a third of a second, and its cold successor several times that. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void overloadedSuccessorCallsNoSiteUnreachable(int seed) {
+        Scenario scenario = createScenario("leader-killed", 100);
+        scenario.nanosPerEntry = 60_000;
+
+        assertThat(run(scenario, seed).unreachableSiteCount()).isZero();
+    }
+
     /** Returns the longest delay in the first 10 s of each 20 s. */
     private static List<Double> listMaxSeconds(DelayRecorder delays, int startSecond) {
         return IntStream.range(0, 10)
@@ -39,14 +49,22 @@ final class FaultDelayTest {
                 .toList();
     }
 
-    /** One small ranking, because sampling the traffic takes most of the time. */
     private static DelayRecorder measureDelays(String name, int siteCount) {
+        return run(createScenario(name, siteCount), 1).delays();
+    }
+
+    private static RankingMonitor.Result run(Scenario scenario, int seed) {
+        return new ProtocolRun(scenario, seed, line -> {}).run().rankings().get(0);
+    }
+
+    /** One small ranking, because sampling the traffic takes most of the time. */
+    private static Scenario createScenario(String name, int siteCount) {
         Scenario scenario = Scenarios.select(name).get(0);
         scenario.rankings.removeIf(ranking -> !ranking.name().equals("default"));
         scenario.traffic.siteCount = siteCount;
         scenario.traffic.hasRecords = false;
         scenario.traffic.k = 20;
         scenario.traffic.modelledObjectCount = 500;
-        return new ProtocolRun(scenario, 1, line -> {}).run().rankings().get(0).delays();
+        return scenario;
     }
 }

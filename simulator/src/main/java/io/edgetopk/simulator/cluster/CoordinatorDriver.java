@@ -58,6 +58,11 @@ final class CoordinatorDriver extends NodeDriver<CoordinatorProtocol> {
     }
 
     @Override
+    void prepareStep() {
+        protocol.setQueueDelayMs(process.getQueueDelayUs() / MILLISECOND_US);
+    }
+
+    @Override
     void handleLinkClosed(long linkId) {
         periods.closer.getBackup().removeLink(linkId);
     }

@@ -42,6 +42,9 @@ abstract class NodeDriver<P extends LinkProtocol> {
 
     void handleLinkClosed(long linkId) {}
 
+    /** Precedes each call into the protocol. */
+    void prepareStep() {}
+
     /** Only a site's links report this. */
     void handleSuspected() {}
 
@@ -55,6 +58,7 @@ abstract class NodeDriver<P extends LinkProtocol> {
 
     /** Calls {@code handler} with the monotonic clock, carries out its output and re-arms the timer. */
     final void callProtocol(LongFunction<Output> handler) {
+        prepareStep();
         long startNanos = System.nanoTime();
         Output output = runTasks(handler.apply(process.getClock().getMonotonicMs()));
         long deadlineMs = protocol.getNextDeadlineMs();

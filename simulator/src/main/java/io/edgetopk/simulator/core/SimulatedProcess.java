@@ -5,9 +5,11 @@ import java.util.function.Consumer;
 
 /** One run of a program. A paused process queues its tasks, and a killed process drops them. */
 public final class SimulatedProcess {
+    private record WaitingTask(Runnable task, long queuedAtUs) {}
+
     private final Scheduler scheduler;
     private final Clock clock;
-    private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+    private final ArrayDeque<WaitingTask> backlog = new ArrayDeque<>();
     private Consumer<RuntimeException> failureHandler = failure -> {
         throw failure;
     };
@@ -15,6 +17,8 @@ public final class SimulatedProcess {
     private boolean killed;
     private long idleAtUs;
     private int pendingComputationCount;
+    private long queueDelayUs;
+    private long resumedAtUs = Long.MIN_VALUE;
 
     public SimulatedProcess(Scheduler scheduler, Clock clock) {
         this.scheduler = scheduler;
@@ -48,6 +52,11 @@ public final class SimulatedProcess {
         return Math.max(idleAtUs, scheduler.getNowUs());
     }
 
+    /** Returns how long the running task has waited for computations. A paused process cannot tell when its input arrived. */
+    public long getQueueDelayUs() {
+        return queueDelayUs;
+    }
+
     /** Computes for {@code durationUs} after any earlier computation, and then runs {@code task}. Other tasks wait. */
     public void compute(long durationUs, Runnable task) {
         if (durationUs == 0 && pendingComputationCount == 0) {
@@ -74,7 +83,7 @@ public final class SimulatedProcess {
                 failureHandler.accept(e);
             }
         } else if (!killed) {
-            backlog.add(task);
+            backlog.add(new WaitingTask(task, scheduler.getNowUs()));
         }
     }
 
@@ -95,13 +104,17 @@ public final class SimulatedProcess {
     }
 
     public void resume() {
+        resumedAtUs = paused ? scheduler.getNowUs() : resumedAtUs;
         paused = false;
         runBacklog();
     }
 
     private void runBacklog() {
         while (isRunning() && pendingComputationCount == 0 && !backlog.isEmpty()) {
-            execute(backlog.remove());
+            WaitingTask next = backlog.remove();
+            queueDelayUs = scheduler.getNowUs() - Math.max(next.queuedAtUs(), resumedAtUs);
+            execute(next.task());
+            queueDelayUs = 0;
         }
     }
 

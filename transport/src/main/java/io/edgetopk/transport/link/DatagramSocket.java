@@ -1,5 +1,6 @@
 package io.edgetopk.transport.link;
 
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.edgetopk.transport.EventLoops;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -22,6 +23,12 @@ final class DatagramSocket {
     /** Holds one tick's reports of 8,000 sites, which arrive together. Linux limits it to net.core.rmem_max. */
     private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
 
+    /** Netty's default, which exceeds any valid datagram. */
+    private static final int READ_BUFFER_BYTES = 2048;
+
+    /** The thread also serves its share of the TLS links. After only 16 datagrams, the default, their work would fill the buffer. */
+    private static final int MAX_DATAGRAMS_PER_READ = 1024;
+
     private final ChannelFuture bound;
 
     /** Starts to bind. {@code receiver} gets each datagram and its source, on {@code loop}. */
@@ -32,6 +39,9 @@ final class DatagramSocket {
             BiConsumer<byte[], InetSocketAddress> receiver) {
         bound = loops.createDatagramBootstrap(loop)
                 .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
                 .handler(new SimpleChannelInboundHandler<DatagramPacket>() {
                     @Override
                     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {

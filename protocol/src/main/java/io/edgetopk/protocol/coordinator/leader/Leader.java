@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
+import java.util.Optional;
+import java.util.ArrayList;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
@@ -62,8 +64,8 @@ public final class Leader {
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
-    /** The driver publishes and sends between steps, and each session's schedule must state the time at which it is sent. */
-    private static final int MAX_OPENS_PER_STEP = 64;
+    /** One step opens sessions with about this many rankings together, which takes some 20 ms. */
+    private static final int MAX_STREAMS_PER_STEP = 512;
 
     private static final String OTHER_LABELS = "another process of the site has registered other labels";
 
@@ -96,6 +98,7 @@ public final class Leader {
     private boolean hasCommittedBatch;
     private long nextScanMs;
     private long queueDelayMs;
+    private boolean areSchedulesDue;
 
     /** The links whose {@link Open} is committed and that {@link Admission} has not judged yet. */
     private int committedOpenCount;
@@ -147,7 +150,7 @@ public final class Leader {
     }
 
     public long getNextDeadlineMs() {
-        if (committedOpenCount > 0) {
+        if (committedOpenCount > 0 || areSchedulesDue) {
             return schedule.getCurrentTickMs(); // It has passed.
         }
         return publishingSinceMs.orElse(Math.min(
@@ -239,7 +242,7 @@ public final class Leader {
         }
     }
 
-    /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
+    /** Planners and new sessions do not start here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
     public void handleCommitted(
             Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
         batcher.handleApplied();
@@ -291,12 +294,21 @@ public final class Leader {
             delays.recordProofs(nowMs, output);
             publishingSinceMs = OptionalLong.empty();
         }
-        if (nowMs >= getRecoveryDeadlineMs()) {
+        // A step's frames leave when it ends, and a schedule that is sent late sets its site's clock behind. The site's reports
+        // then look overdue. So a step has either one long task or schedules, and the next step follows at once.
+        if (plans.hasDuePlanners()) {
+            plans.runDueWork(sessions.values(), nowMs, output);
+            batcher.runDueWork(nowMs, output);
+            return;
+        } else if (nowMs >= getRecoveryDeadlineMs()) {
             recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
+            batcher.runDueWork(nowMs, output);
+            return;
         }
         openSessions(nowMs, output);
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
+        sendDueSchedules(nowMs, output);
         if (nowMs >= nextScanMs) {
             // After a pause of this process the reports are still in the sockets, so the scan waits for them.
             if (nowMs - nextScanMs < 2 * SCAN_INTERVAL_MS) {
@@ -403,14 +415,19 @@ public final class Leader {
                 delays.handleCommitted(certify, sessions.get(update.siteId()), nowMs);
             }
         }
-        openSessions(nowMs, output);
     }
 
     private void openSessions(long nowMs, Output output) {
-        for (int count = Math.min(committedOpenCount, MAX_OPENS_PER_STEP); count > 0; count--) {
-            committedOpenCount--;
-            admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+        if (committedOpenCount == 0) {
+            return;
         }
+        int maxCount = MAX_STREAMS_PER_STEP / (state.rankings.getAll().size() + 1) + 1;
+        List<Session> opened = new ArrayList<>();
+        for (int count = Math.min(committedOpenCount, maxCount); count > 0; count--) {
+            committedOpenCount--;
+            admission.completeOpen(links, nowMs, output).flatMap(link -> openSession(link, nowMs, output)).ifPresent(opened::add);
+        }
+        plans.startSessions(opened, nowMs, output);
     }
 
     /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
@@ -424,13 +441,13 @@ public final class Leader {
         return Objects.requireNonNull(state.sites.find(link.siteId()));
     }
 
-    private void openSession(SiteLink link, long nowMs, Output output) {
+    private Optional<Session> openSession(SiteLink link, long nowMs, Output output) {
         if (sessions.containsKey(link.siteId())) {
             link.close("another link of the site has a session", output);
-            return;
+            return Optional.empty();
         } else if (!hasRegisteredLabels(link)) {
             link.close(OTHER_LABELS, output);
-            return;
+            return Optional.empty();
         }
         Session session =
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
@@ -438,7 +455,7 @@ public final class Leader {
         reachability.handleSession(link.siteId(), nowMs);
         renewHolder(session, nowMs);
         session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
-        plans.startSession(session, nowMs, output);
+        return Optional.of(session);
     }
 
     private List<SiteLink> getSessionLinks(Predicate<Session> filter) {
@@ -458,6 +475,7 @@ public final class Leader {
             return;
         }
         schedule.advance(nowMs);
+        areSchedulesDue = true;
         sessions.values().stream()
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
@@ -465,11 +483,17 @@ public final class Leader {
         versionNotifier.sendDueNotice(sessions.values(), state, nowMs, output);
 
         for (Session session : sessions.values()) {
-            session.sendScheduleIfNeeded(schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 plans.awaitReports(session, schedule.getCurrentTickMs());
             }
+        }
+    }
+
+    private void sendDueSchedules(long nowMs, Output output) {
+        if (areSchedulesDue) {
+            areSchedulesDue = false;
+            sessions.values().forEach(session -> session.sendScheduleIfNeeded(schedule, nowMs, output));
         }
     }
 

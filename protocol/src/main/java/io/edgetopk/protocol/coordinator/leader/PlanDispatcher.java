@@ -137,7 +137,8 @@ final class PlanDispatcher {
         Set<RankingLeader> started = new LinkedHashSet<>();
         for (Session session : sessions) {
             for (int rankingId : session.updateCatalog(registry, output)) {
-                addFirstPlan(session, getRanking(rankingId), false, nowMs);
+                prepareFirstPlan(session, getRanking(rankingId), false, nowMs).run();
+                recordIncompletePlan(session, getRanking(rankingId));
                 started.add(getRanking(rankingId));
             }
             sendDuePlans(session, nowMs, output);
@@ -184,17 +185,27 @@ final class PlanDispatcher {
     }
 
     /**
-     * Sends the plans that ask for the first report of a new session. A new leader keeps the rules of its predecessor
+     * Sends the plans that ask for the first reports of new sessions. A new leader keeps the rules of its predecessor
      * until its first proof, apart from the unproved keys, because planning for all sites would delay its first answer (journal/failover-time.md).
      */
-    void startSession(Session session, long nowMs, Output output) {
-        for (RankingLeader ranking : rankings.values()) {
-            if (session.hasRanking(ranking.state.id)) {
-                requestFirstReport(session, ranking, nowMs);
-            }
+    void startSessions(List<Session> sessions, long nowMs, Output output) {
+        List<List<Runnable>> planTasks = new ArrayList<>();
+        for (Session session : sessions) {
+            planTasks.add(rankings.values().stream()
+                    .filter(ranking -> session.hasRanking(ranking.state.id))
+                    .map(ranking -> requestFirstReport(session, ranking, nowMs))
+                    .toList());
         }
-        sendDuePlans(session, nowMs, output);
-        awaitReports(session, nowMs);
+        runner.runAll(planTasks.stream()
+                .<Runnable>map(tasks -> () -> tasks.forEach(Runnable::run))
+                .toList());
+        for (Session session : sessions) {
+            rankings.values().stream()
+                    .filter(ranking -> session.hasRanking(ranking.state.id))
+                    .forEach(ranking -> recordIncompletePlan(session, ranking));
+            sendDuePlans(session, nowMs, output);
+            awaitReports(session, nowMs);
+        }
     }
 
     /** Makes every ranking wait for the site's report of a tick that began at {@code startMs}. */
@@ -204,6 +215,10 @@ final class PlanDispatcher {
 
     void stopAwaiting(String siteId) {
         rankings.values().forEach(ranking -> ranking.stopAwaiting(siteId));
+    }
+
+    boolean hasDuePlanners() {
+        return !dueRankingIds.isEmpty();
     }
 
     void runDueWork(Collection<Session> sessions, long nowMs, Output output) {
@@ -238,33 +253,41 @@ final class PlanDispatcher {
         }
     }
 
-    private void requestFirstReport(Session session, RankingLeader ranking, long nowMs) {
+    /** Returns the task that builds the plan. It touches only {@code session}, on any thread. */
+    private Runnable requestFirstReport(Session session, RankingLeader ranking, long nowMs) {
         PlanStream plans = session.getPlanStream(ranking.state.id);
         if (ranking.planner.hasTargets()
                 || !plans.canInheritRules(ranking.state.getAllScope().siteCapacity())) {
-            addFirstPlan(session, ranking, true, nowMs);
-            return;
+            return prepareFirstPlan(session, ranking, true, nowMs);
         }
-        WireAccounting.selectRanking(ranking.state.id);
-        session.addPlan(ranking, plans.createReportRequest(ranking.planner.findInheritedRound(nowMs)));
-        ranking.hasIncompletePlans = true;
         if (canReport(ranking, session)) {
             ranking.extendRound(List.of(session.getSiteId()), nowMs + ReachabilityMonitor.TIMEOUT_MS);
         }
+        Optional<RankingPlanner.Decision> round = ranking.planner.findInheritedRound(nowMs);
+        return () -> {
+            WireAccounting.selectRanking(ranking.state.id);
+            session.addPlan(ranking, plans.createReportRequest(round));
+        };
     }
 
-    private void addFirstPlan(Session session, RankingLeader ranking, boolean isUrgent, long nowMs) {
-        WireAccounting.selectRanking(ranking.state.id);
+    private Runnable prepareFirstPlan(Session session, RankingLeader ranking, boolean isUrgent, long nowMs) {
         if (!ranking.planner.hasTargets()) {
+            WireAccounting.selectRanking(ranking.state.id);
             RankingCatalog.Entry entry = registry.getCatalog().entries().stream()
                     .filter(candidate -> candidate.id() == ranking.state.id)
                     .findFirst()
                     .orElseThrow();
             ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
         }
-        PlanStream plans = session.getPlanStream(ranking.state.id);
-        session.addPlan(ranking, plans.createFirstPlan(ranking.planner.getFirstDecision(isUrgent)));
-        ranking.hasIncompletePlans |= plans.isIncomplete();
+        RankingPlanner.Decision decision = ranking.planner.getFirstDecision(isUrgent);
+        return () -> {
+            WireAccounting.selectRanking(ranking.state.id);
+            session.addPlan(ranking, session.getPlanStream(ranking.state.id).createFirstPlan(decision));
+        };
+    }
+
+    private static void recordIncompletePlan(Session session, RankingLeader ranking) {
+        ranking.hasIncompletePlans |= session.getPlanStream(ranking.state.id).isIncomplete();
     }
 
     private void runDuePlanners(Collection<Session> sessions, long nowMs, Output output) {
