@@ -42,7 +42,7 @@ class BusyLeaderTest {
 
     @Test
     void manySessionsOpenInSeveralSteps() {
-        var cluster = new TestCluster(200, SETTINGS);
+        var cluster = new TestCluster(300, SETTINGS);
         cluster.checksRestoredReplica = false;
         cluster.sent.clear();
 
@@ -51,7 +51,7 @@ class BusyLeaderTest {
 
         assertThat(cluster.sent.stream()
                         .filter(sent -> sent.message() instanceof Message.Resume)
-                        .collect(Collectors.groupingBy(TestCluster.Sent::timeMs)))
+                        .collect(Collectors.groupingBy(TestCluster.Sent::timeMs, Collectors.counting())))
                 .hasSizeGreaterThan(1);
         assertThat(cluster.getAnswer().status()).isEqualTo(Answer.Status.LIVE);
     }

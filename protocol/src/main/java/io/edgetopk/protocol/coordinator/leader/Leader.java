@@ -1,7 +1,5 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import java.util.Optional;
-import java.util.ArrayList;
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
@@ -39,10 +37,12 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -294,7 +294,8 @@ public final class Leader {
             delays.recordProofs(nowMs, output);
             publishingSinceMs = OptionalLong.empty();
         }
-        // A step's frames leave when it ends, and a schedule that is sent late sets its site's clock behind. The site's reports
+        // A step's frames leave when it ends, and a schedule that is sent late sets its site's clock behind. The site's
+        // reports
         // then look overdue. So a step has either one long task or schedules, and the next step follows at once.
         if (plans.hasDuePlanners()) {
             plans.runDueWork(sessions.values(), nowMs, output);
@@ -425,7 +426,10 @@ public final class Leader {
         List<Session> opened = new ArrayList<>();
         for (int count = Math.min(committedOpenCount, maxCount); count > 0; count--) {
             committedOpenCount--;
-            admission.completeOpen(links, nowMs, output).flatMap(link -> openSession(link, nowMs, output)).ifPresent(opened::add);
+            admission
+                    .completeOpen(links, nowMs, output)
+                    .flatMap(link -> openSession(link, nowMs, output))
+                    .ifPresent(opened::add);
         }
         plans.startSessions(opened, nowMs, output);
     }
