@@ -19,9 +19,10 @@ A repair costs a round trip, which fits once at 300 ms, and barely twice. At 5% 
 | A second request only after a recent loss | Tried. One of five runs of 100 sites had 2.29 s while its link was being measured |
 | **Every first request twice, and a repeated one three times** | Chosen. By calculation it adds 1% of the bytes at 1% loss |
 
-That 2.29 s also showed that a report which arrives after the next tick has begun waited for that tick's reports. It is now proposed at once.
+That 2.29 s also showed that a report which arrives after the next tick has begun waited for that tick's reports. It is now proposed at once. Another run had 2.06 s
+with two requests, because the second waited for the timeout of a tick, which includes the site's reads. It now waits for the round trip alone.
 
-`benchmarks/wan six-300ms-loss-5 six-loss-10 --only default --seconds 600`, 40 sites, seed 1, before those last two changes:
+`benchmarks/wan six-300ms-loss-5 six-loss-10 --only default --seconds 600`, 40 sites, seed 1, before those last three changes:
 
 | Links | Longest delay before, s | After | IP bytes/s a site, before | After |
 |---|---|---|---|---|

@@ -185,6 +185,12 @@ public final class CoordinatorEnd extends LinkEnd {
         }
     }
 
+    /** A second request is the last that can be in time. A needless one costs only bytes, whereas a site would suspect its link. */
+    @Override
+    long getRetryDelayMs() {
+        return getUnansweredRequestCount() == 0 ? timeout.getRoundTripMs() : timeout.getMs();
+    }
+
     @Override
     boolean canReachPeer(long nowMs) {
         return nowMs < addressValidUntilMs;

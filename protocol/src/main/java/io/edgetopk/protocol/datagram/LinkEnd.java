@@ -233,6 +233,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         return Math.min(MAX_BURST_MS, 1000 * byteCount / linkBytesPerSecond);
     }
 
+    /** Returns how long the next request may stay unanswered. */
+    long getRetryDelayMs() {
+        return timeout.getMs();
+    }
+
     final long getLastSentMs() {
         return lastSentMs;
     }
@@ -275,7 +280,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
 
     void requestByDatagram(long nowMs) {
         requestedAtMs = nowMs;
-        nextRequestMs = nowMs + timeout.getMs();
+        nextRequestMs = nowMs + getRetryDelayMs();
         unansweredRequestCount++;
         repeatByDatagram(Kind.REQUEST, removeFramesInFlight(listFramesForRequest(), nowMs), nowMs);
     }

@@ -19,15 +19,22 @@ final class ResponseTimeout {
     private final long[] samples = new long[SAMPLE_COUNT];
     private long sampleCount;
     private long timeoutMs = INITIAL_MS;
+    private long roundTripMs = INITIAL_MS;
 
     long getMs() {
         return timeoutMs;
+    }
+
+    /** Returns the timeout of the round trip alone, without the time in which a site builds a report. */
+    long getRoundTripMs() {
+        return roundTripMs;
     }
 
     void addSample(long delayMs) {
         samples[(int) (sampleCount++ % SAMPLE_COUNT)] = delayMs;
         long[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, SAMPLE_COUNT));
         Arrays.sort(sorted);
+        roundTripMs = sorted[0] + MARGIN_MS;
         timeoutMs = Math.min(sorted[sorted.length - 1], sorted[sorted.length / 2] + MAX_VARIATION_MS) + MARGIN_MS;
     }
 }

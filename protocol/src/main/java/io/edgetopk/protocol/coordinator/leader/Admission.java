@@ -109,6 +109,11 @@ final class Admission {
         return true;
     }
 
+    boolean isSiteOpening(String siteId) {
+        SiteLink link = openedLinks.get(siteId);
+        return link != null && isOpening(link);
+    }
+
     boolean hasProposedOpen(String siteId) {
         return openedLinks.containsKey(siteId);
     }

@@ -504,7 +504,12 @@ public final class Leader {
     private void scanSites(long nowMs, Output output) {
         long readUntilMs = nowMs - queueDelayMs;
         reachability
-                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), readUntilMs)
+                .expireSites(
+                        admission::isSiteOpening,
+                        plans.isWaitingForCounts(nowMs),
+                        schedule.getTickMs(),
+                        getLateTimeMs(nowMs),
+                        readUntilMs)
                 .forEach(plans::stopAwaiting);
         if (readUntilMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
             closeSilentSessions(readUntilMs, output);

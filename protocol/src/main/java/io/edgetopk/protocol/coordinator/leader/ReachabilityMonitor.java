@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Decides which sites are reachable: those whose next report is not overdue. Changes go to the replicated log. */
 final class ReachabilityMonitor {
@@ -65,8 +66,9 @@ final class ReachabilityMonitor {
         }
     }
 
-    /** Returns the ids of the sites that have become unreachable. */
-    List<String> expireSites(boolean rankingWaits, int tickMs, long proposeByMs, long nowMs) {
+    /** Returns the ids of the sites that have become unreachable. An inherited one is exempt while it {@code awaitsSession}. */
+    List<String> expireSites(
+            Predicate<String> awaitsSession, boolean rankingWaits, int tickMs, long proposeByMs, long nowMs) {
         if (nowMs - (rankingWaits ? UNPROVED_TIMEOUT_MS : TIMEOUT_MS) <= minDueMs) {
             return List.of();
         }
@@ -77,7 +79,8 @@ final class ReachabilityMonitor {
         while (iterator.hasNext()) {
             Map.Entry<String, Expectation> entry = iterator.next();
             long shortTimeoutMs = getShortTimeoutMs(entry.getValue().roundTripMs(), tickMs);
-            if (nowMs - entry.getValue().dueMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)) {
+            if (nowMs - entry.getValue().dueMs() > (rankingWaits ? shortTimeoutMs : TIMEOUT_MS)
+                    && !(entry.getValue().isInherited() && awaitsSession.test(entry.getKey()))) {
                 batcher.add(new SetReachable(entry.getKey(), false), proposeByMs);
                 expiredIds.add(entry.getKey());
                 iterator.remove();
