@@ -12,6 +12,7 @@ import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.RankingCapacity;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
@@ -126,6 +127,10 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     public int getLinkCount() {
         return links.size();
+    }
+
+    public CompletableFuture<RankingCapacity> readCapacity() {
+        return CompletableFuture.supplyAsync(protocol::getCapacity, thread);
     }
 
     @Override
