@@ -23,6 +23,9 @@ final class CutReaders {
     /** An ordinary read takes 1 to 10 ms. */
     private static final long SLOW_READ_MS = 25;
 
+    /** After a restart every ranking's first read is slow. */
+    private static final int MAX_SLOW_READ_COUNT = 12;
+
     /** A scan must not keep the process from exiting. */
     private final Executor threads = new ThrottledExecutor(
             Executors.newCachedThreadPool(task -> {
@@ -31,7 +34,8 @@ final class CutReaders {
                 return thread;
             }),
             CONCURRENT_READ_COUNT,
-            SLOW_READ_MS);
+            SLOW_READ_MS,
+            MAX_SLOW_READ_COUNT);
 
     private final Queue<CompletableFuture<TaskResult>> completedReads = new ConcurrentLinkedQueue<>();
     private final SiteLog log;

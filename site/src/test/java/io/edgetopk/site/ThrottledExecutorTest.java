@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ final class ThrottledExecutorTest {
     void tasksStartInOrderAsSlotsBecomeFree() {
         Queue<Runnable> started = new ArrayDeque<>();
         List<Integer> finished = new ArrayList<>();
-        var executor = new ThrottledExecutor(started::add, 2, Long.MAX_VALUE);
+        var executor = new ThrottledExecutor(started::add, 2, Long.MAX_VALUE, 1);
 
         IntStream.range(0, 5).forEach(index -> executor.execute(() -> finished.add(index)));
 
@@ -28,13 +29,21 @@ final class ThrottledExecutorTest {
     }
 
     @Test
-    void blockedTaskGivesUpItsSlot() throws Exception {
-        var executor = new ThrottledExecutor(task -> new Thread(task).start(), 1, 1);
-        var second = new CompletableFuture<Boolean>();
+    void onlyTheAllowedNumberOfBlockedTasksGiveUpTheirSlots() throws InterruptedException {
+        var executor = new ThrottledExecutor(task -> new Thread(task).start(), 1, 1, 2);
+        var started = new Semaphore(0);
+        var released = new CompletableFuture<Boolean>();
 
-        executor.execute(second::join);
-        executor.execute(() -> second.complete(true));
+        for (int index = 0; index < 4; index++) {
+            executor.execute(() -> {
+                started.release();
+                released.join();
+            });
+        }
 
-        assertThat(second.get(60, TimeUnit.SECONDS)).isTrue();
+        assertThat(started.tryAcquire(3, 60, TimeUnit.SECONDS)).isTrue();
+        assertThat(started.tryAcquire(50, TimeUnit.MILLISECONDS)).isFalse();
+        released.complete(true);
+        assertThat(started.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
     }
 }

@@ -1,5 +1,6 @@
 package io.edgetopk.site.warmup;
 
+import io.edgetopk.protocol.warmup.ProtocolWarmUp;
 import io.edgetopk.site.ingest.BatchSink;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,9 @@ public final class WarmUpThread {
             }
             if (!hasEvents.getAsBoolean()) {
                 LOG.debug("Warmed up with {} synthetic events", SiteWarmUp.run(site.getProjections(), hasEvents));
+            }
+            if (!hasEvents.getAsBoolean()) {
+                ProtocolWarmUp.run(/* siteCount= */ 2, /* termCount= */ 1);
             }
         } catch (IOException | InterruptedException e) {
             LOG.warn("The warm-up failed, so the first events will be slower", e);
