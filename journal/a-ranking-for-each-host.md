@@ -47,4 +47,23 @@ A host's run has its own copy of the keys, so a spill writes each key twice. Sha
 
 ## Results
 
-RESULTS
+One run each, on four cores that the load generator and the coordinator shared. The machine's load was 15 in the first row, and 95 to 225 in the others, which about doubles
+every CPU time and makes the latencies meaningless. The compilers still took 0.1 to 0.3 core. Every ranking matched a recount.
+
+| `benchmarks/site` | Cores | Resident MB | Longest delay, s |
+|---|---|---|---|
+| `--hosts 63`, seconds 20 to 30, with the index and the sparse counts alone | 0.82 | 499 | 1.7 |
+| `--hosts 100 --preload 14000000` | 0.71 to 0.83 | 976 | 1.4 |
+| The same with `--memory-limit 1GiB`, during a spill of 20 s; before and after it | 2.0; 0.9 to 1.3 | 1,086 | 2.4 |
+| The same before the retained totals, the [pacing](acknowledgement-pauses.md) and the reads below | 1.9 to 2.6; 1.1 to 1.6, with 16 replies of 429 | 1,412 | 4.8 |
+| `--hosts 255 --preload 6000000` | 1.0 to 2.2, which was all that it got: **not sustained** | 1,116 | 13.7 |
+
+With 255 hosts and 1 GiB, reading cuts took 44% of the CPU time after the first spill. Each candidate waited for six cache misses in turn, and 255 threads spun on the dictionary's monitor. Keys
+are now read in groups of 128, and a few cuts at a time. A read that takes over 25 ms no longer counts against that limit, so a slow ranking delays no other. Without a limit on those, all
+first reads after a restart ran at once, and the first acknowledgement waited 5 s for a core.
+
+## Left
+
+- A restart with 100 rankings took 12 to 17 s on that machine. Each ranking's journal is decoded report by report, about 0.2 ms each, and has up to 1,000.
+- A scan of a small ranking still passes the whole dictionary. One occurred in these runs.
+- Each ranking's cache of cold counts may take 16 MB.

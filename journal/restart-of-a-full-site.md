@@ -21,10 +21,12 @@ The time until that directory is open, without the session. Each row adds one ch
 | The index is ordered by several threads; TLS is set up meanwhile | 5.1 | 15.4 | |
 
 - **Wrong guess:** larger buffers alone would do. They removed two thirds of the merges, but a radix sort of 8-byte elements beyond the cache took 50 ns an event, against 22.
-  The counting sort moves 2 bytes an event once. Ingest uses it too.
+  The counting sort moves 2 bytes an event once. Ingest uses it too, on the writer: in the background it cost 10 ns an event more.
 - The first two profiles used one timer for the process, which lost a third of the samples once several threads ran.
 
-RESULTS
+On an idle machine, `benchmarks/ingest` killed a saturated site with `default` and 5 million keys. The first acknowledgement came after 6.9, 7.5 and 8.1 s in 0.4.0, and after 5.9, 4.0 and 4.2 s
+now, in alternating runs. **The target is not shown to be met.** With six rankings the session adds 0.8 s to the last row, and the certificates' journals up to 1.2 s more, because each has up to 1,000
+reports to decode. A checkpoint for 100 reports, or decoding them during the replay, would remove that.
 
 ## Not built
 
