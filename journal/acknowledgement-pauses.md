@@ -42,5 +42,5 @@ Versions ran side by side on a busy machine.
 
 On an idle machine, a saturated site (`combined:4000:8`) had a p99.9 of 94, 86 and 71 ms in 0.4.0, and 33, 62 and 47 ms with c79b544c. A steady one stayed at 11 to 15 ms.
 
-**The flood is not confirmed.** My runs of it were at a load of 40 to 220 on 32 cores, where syncs alone took up to 80 ms. In the last, the spill's thread got too little of a core, so ingest still waited for it, and the p99.9
-was 2.7 s. A spill of 100 rankings at a load of 95 no longer made any batch wait for memory.
+**The flood is not confirmed.** My runs of it were at a load of 40 to 220 on 32 cores, where syncs alone took up to 80 ms. In the last two, ingest still waited for spills, for 6 and 9 s in all, and the p99.9
+was 2.7 and 3.1 s. A heap of 280 to 370 MB leaves the next table about 8 s of that flood, and I assume that the spill's thread got too little of a core for that. A spill of 100 rankings at a load of 95 no longer made any batch wait for memory.

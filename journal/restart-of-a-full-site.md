@@ -26,7 +26,8 @@ The time until that directory is open, without the session. Each row adds one ch
 
 On an idle machine, `benchmarks/ingest` killed a saturated site with `default` and 5 million keys. The first acknowledgement came after 6.9, 7.5 and 8.1 s in 0.4.0, and after 5.9, 4.0 and 4.2 s
 now, in alternating runs. **The target is not shown to be met.** With six rankings the session adds 0.8 s to the last row, and the certificates' journals up to 1.2 s more, because each has up to 1,000
-reports to decode. A checkpoint for 100 reports, or decoding them during the replay, would remove that.
+reports to decode. At a load of 100 to 265, the whole restart with six rankings still took 13.0 and 13.6 s, and 26 to 28 CPU-seconds, of which about 11 follow the opening.
+A checkpoint for 100 reports, or decoding them during the replay, would remove the journals' part.
 
 ## Not built
 
