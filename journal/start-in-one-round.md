@@ -50,6 +50,23 @@ sites one always loses a last segment. Locators make it fit the routine lane, wh
 sessions had been replaced reported before their new session's first plan, under the initial limits. A site now waits for that plan.
 With 1,200 modelled sites on real coordinators, the peak is then 2.33 million against 2.25 million.
 
+## Few events
+
+*Wrong guess:* that small clusters are easier. I tuned at 400 sites with about 55,000 events/s each. With fewer events the first cut's k-th count is
+below 30, and each tick ranks keys that did not exist in the last. Every cut then needs a round, and the next cut replaced it before its proof.
+`first-events --round-trips 300`, the mean of the longest delay in four seeds (six in the last row):
+
+| Sites x events/s | 10 x 20,000 | 30 x 20,000 | 20 x 55,000 | 24 x 5,000 |
+|---|---|---|---|---|
+| 0.4.0 | 4.15 | | | 4.95 |
+| Cuts 850 ms apart | 3.07 | 2.61 | 2.35 | 5.28 |
+| The first round on the first cut, and the second cut 300 ms later | 3.53 | 3.44 | 2.50 | 5.16 |
+| 1,100 ms apart, with a wider watch list and more names | 2.74 | 3.00 | 2.18 | 4.57 |
+| 1,100 ms apart, without locators | 2.61 | 2.65 | 2.01 | 4.39 |
+| **1,050 ms twice, then 850 ms** | 2.34 | 2.45 | 2.13 | 4.83 |
+
+At 5,000 events/s the sites' borders are 0 or 1, so they send nearly every key in the bulk lane, and the replies wait behind those. That is open.
+
 ## A new leader
 
 A new leader has no trends either, and its first round replaced every site's watch list. It now adds only the unproved keys to the
@@ -65,3 +82,7 @@ changed visits no session. The watch list is refreshed only after a part of its 
 | 0 | 427.4 | 0.50 |
 | **0.3** | 426.5 | 0.33 |
 | 0.6 | 421.9 | 0.26 |
+
+The planner was 28% of a simulated leader's time at 4,000 sites with k = 3, because it ran after each of a tick's three to five late batches.
+It now skips those while the ranking stays proved. After a failover of 4,000 real sites it ran after every batch, and so did a full first plan for
+each ranking at once. Both are now limited. These three changes have not been timed alone.

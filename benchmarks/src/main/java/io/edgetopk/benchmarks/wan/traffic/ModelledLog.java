@@ -77,9 +77,7 @@ public final class ModelledLog implements SiteLog {
 
     @Override
     public long getWatermark() {
-        if (events.getWatermark() == 0) {
-            events.advanceTo(clockEpochMs.getAsLong()); // The site polls for its first record.
-        }
+        events.advanceTo(clockEpochMs.getAsLong()); // Between two cuts, the site polls for new records.
         return events.getWatermark();
     }
 
