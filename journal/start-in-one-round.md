@@ -67,6 +67,9 @@ below 30, and each tick ranks keys that did not exist in the last. Every cut the
 
 At 5,000 events/s the sites' borders are 0 or 1, so they send nearly every key in the bulk lane, and the replies wait behind those. That is open.
 
+With the last row, 400 sites have their first proofs after 1.5 to 1.8 s in three seeds, and longest delays of 1.77, 2.52 and 2.05 s. So a later
+tick can still be late there.
+
 ## A new leader
 
 A new leader has no trends either, and its first round replaced every site's watch list. It now adds only the unproved keys to the

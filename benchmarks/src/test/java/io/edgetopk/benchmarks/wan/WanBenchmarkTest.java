@@ -67,6 +67,7 @@ final class WanBenchmarkTest {
         assertThat(getMaxDelaySeconds(second)).isEqualTo(getMaxDelaySeconds(first));
 
         scenario.nanosPerEntry = 200_000;
+        scenario.traffic.retainedCutCount = 64; // So slow a leader publishes old cuts.
         assertThat(getMaxDelaySeconds(run(scenario))).isGreaterThan(getMaxDelaySeconds(first) + 0.1);
     }
 
