@@ -37,10 +37,12 @@ import io.edgetopk.protocol.message.Message.Probe;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,8 +64,8 @@ public final class Leader {
     /** A session that is silent for this long is closed, in case only the site believes that the link is alive. */
     private static final long SESSION_TIMEOUT_MS = 10_000;
 
-    /** The driver publishes and sends between steps, and each session's schedule must state the time at which it is sent. */
-    private static final int MAX_OPENS_PER_STEP = 64;
+    /** One step opens sessions with about this many rankings together, which takes some 20 ms. */
+    private static final int MAX_STREAMS_PER_STEP = 512;
 
     private static final String OTHER_LABELS = "another process of the site has registered other labels";
 
@@ -96,6 +98,7 @@ public final class Leader {
     private boolean hasCommittedBatch;
     private long nextScanMs;
     private long queueDelayMs;
+    private boolean areSchedulesDue;
 
     /** The links whose {@link Open} is committed and that {@link Admission} has not judged yet. */
     private int committedOpenCount;
@@ -147,7 +150,7 @@ public final class Leader {
     }
 
     public long getNextDeadlineMs() {
-        if (committedOpenCount > 0) {
+        if (committedOpenCount > 0 || areSchedulesDue) {
             return schedule.getCurrentTickMs(); // It has passed.
         }
         return publishingSinceMs.orElse(Math.min(
@@ -239,7 +242,7 @@ public final class Leader {
         }
     }
 
-    /** Planners do not run here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
+    /** Planners and new sessions do not start here but in the next {@link #runDueWork}, so that the driver can publish the answers first. */
     public void handleCommitted(
             Stamp stamp, Command command, ReplicatedState.Result result, long nowMs, Output output) {
         batcher.handleApplied();
@@ -291,12 +294,22 @@ public final class Leader {
             delays.recordProofs(nowMs, output);
             publishingSinceMs = OptionalLong.empty();
         }
-        if (nowMs >= getRecoveryDeadlineMs()) {
+        // A step's frames leave when it ends, and a schedule that is sent late sets its site's clock behind. The site's
+        // reports
+        // then look overdue. So a step has either one long task or schedules, and the next step follows at once.
+        if (plans.hasDuePlanners()) {
+            plans.runDueWork(sessions.values(), nowMs, output);
+            batcher.runDueWork(nowMs, output);
+            return;
+        } else if (nowMs >= getRecoveryDeadlineMs()) {
             recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
+            batcher.runDueWork(nowMs, output);
+            return;
         }
         openSessions(nowMs, output);
         plans.runDueWork(sessions.values(), nowMs, output);
         startTickIfDue(nowMs, output);
+        sendDueSchedules(nowMs, output);
         if (nowMs >= nextScanMs) {
             // After a pause of this process the reports are still in the sockets, so the scan waits for them.
             if (nowMs - nextScanMs < 2 * SCAN_INTERVAL_MS) {
@@ -403,14 +416,22 @@ public final class Leader {
                 delays.handleCommitted(certify, sessions.get(update.siteId()), nowMs);
             }
         }
-        openSessions(nowMs, output);
     }
 
     private void openSessions(long nowMs, Output output) {
-        for (int count = Math.min(committedOpenCount, MAX_OPENS_PER_STEP); count > 0; count--) {
-            committedOpenCount--;
-            admission.completeOpen(links, nowMs, output).ifPresent(link -> openSession(link, nowMs, output));
+        if (committedOpenCount == 0) {
+            return;
         }
+        int maxCount = MAX_STREAMS_PER_STEP / (state.rankings.getAll().size() + 1) + 1;
+        List<Session> opened = new ArrayList<>();
+        for (int count = Math.min(committedOpenCount, maxCount); count > 0; count--) {
+            committedOpenCount--;
+            admission
+                    .completeOpen(links, nowMs, output)
+                    .flatMap(link -> openSession(link, nowMs, output))
+                    .ifPresent(opened::add);
+        }
+        plans.startSessions(opened, nowMs, output);
     }
 
     /** The last hello of two simultaneous processes sets the labels, but the first gets the session. */
@@ -424,13 +445,13 @@ public final class Leader {
         return Objects.requireNonNull(state.sites.find(link.siteId()));
     }
 
-    private void openSession(SiteLink link, long nowMs, Output output) {
+    private Optional<Session> openSession(SiteLink link, long nowMs, Output output) {
         if (sessions.containsKey(link.siteId())) {
             link.close("another link of the site has a session", output);
-            return;
+            return Optional.empty();
         } else if (!hasRegisteredLabels(link)) {
             link.close(OTHER_LABELS, output);
-            return;
+            return Optional.empty();
         }
         Session session =
                 new Session(link, state, batcher.getBatchNumber(), schedule.createMessage(0, nowMs), keyCache, output);
@@ -438,7 +459,7 @@ public final class Leader {
         reachability.handleSession(link.siteId(), nowMs);
         renewHolder(session, nowMs);
         session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
-        plans.startSession(session, nowMs, output);
+        return Optional.of(session);
     }
 
     private List<SiteLink> getSessionLinks(Predicate<Session> filter) {
@@ -458,6 +479,7 @@ public final class Leader {
             return;
         }
         schedule.advance(nowMs);
+        areSchedulesDue = true;
         sessions.values().stream()
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
@@ -465,7 +487,6 @@ public final class Leader {
         versionNotifier.sendDueNotice(sessions.values(), state, nowMs, output);
 
         for (Session session : sessions.values()) {
-            session.sendScheduleIfNeeded(schedule, nowMs, output);
             session.sendRateLimitIfNeeded(flow.getSiteBytesPerSecond(state.sites.size(), nowMs), output);
             if (session.getReportedAtMs() < schedule.getCurrentTickMs()) {
                 plans.awaitReports(session, schedule.getCurrentTickMs());
@@ -473,10 +494,22 @@ public final class Leader {
         }
     }
 
+    private void sendDueSchedules(long nowMs, Output output) {
+        if (areSchedulesDue) {
+            areSchedulesDue = false;
+            sessions.values().forEach(session -> session.sendScheduleIfNeeded(schedule, nowMs, output));
+        }
+    }
+
     private void scanSites(long nowMs, Output output) {
         long readUntilMs = nowMs - queueDelayMs;
         reachability
-                .expireSites(plans.isWaitingForCounts(nowMs), schedule.getTickMs(), getLateTimeMs(nowMs), readUntilMs)
+                .expireSites(
+                        admission::isSiteOpening,
+                        plans.isWaitingForCounts(nowMs),
+                        schedule.getTickMs(),
+                        getLateTimeMs(nowMs),
+                        readUntilMs)
                 .forEach(plans::stopAwaiting);
         if (readUntilMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
             closeSilentSessions(readUntilMs, output);
