@@ -122,7 +122,12 @@ final class RunChecker {
             cutsByThread.parallelStream().forEach(cuts -> {
                 while (!cuts.isEmpty() && cuts.getFirst().epochMs() < limitEpochMs) {
                     SealedCut cut = cuts.removeFirst();
-                    traffic.getSites().get(cut.site()).sealCut(cut.rankingName(), cut.windowStartMs(), cut.epochMs());
+                    SiteTraffic site = traffic.getSites().get(cut.site());
+                    if (cut.rankingName().equals(TrafficSpec.CutListener.NO_RANKING)) {
+                        site.pollWatermark(cut.epochMs());
+                    } else {
+                        site.sealCut(cut.rankingName(), cut.windowStartMs(), cut.epochMs());
+                    }
                 }
             });
         }

@@ -2,6 +2,7 @@ package io.edgetopk.benchmarks.coordinator;
 
 import io.edgetopk.benchmarks.wan.traffic.ModelledLog;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
+import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.link.LinkClient;
@@ -50,7 +51,7 @@ final class SiteFleet implements AutoCloseable {
     /** Samples the events so far first, so that all sites connect and report at once. */
     void connectSites(List<InetSocketAddress> replicaAddresses) {
         long nowEpochMs = System.currentTimeMillis();
-        cuts.handleCut(CutRecorder.ALL_SITES, "", 0, nowEpochMs);
+        cuts.handleCut(CutRecorder.ALL_SITES, TrafficSpec.CutListener.NO_RANKING, 0, nowEpochMs);
         traffic.advanceSites(nowEpochMs, isLocalThread);
         clients.forEach((index, client) -> {
             EventLoop loop = getThread(index).getNextLoop();

@@ -77,8 +77,7 @@ public final class ModelledLog implements SiteLog {
 
     @Override
     public long getWatermark() {
-        events.advanceTo(clockEpochMs.getAsLong()); // Between two cuts, the site polls for new records.
-        return events.getWatermark();
+        return events.pollWatermark(clockEpochMs.getAsLong());
     }
 
     @Override

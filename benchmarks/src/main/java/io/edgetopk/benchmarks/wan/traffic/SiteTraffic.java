@@ -50,6 +50,13 @@ public final class SiteTraffic {
                         .toList());
     }
 
+    /** Samples the events up to {@code nowEpochMs}, for a site that looks for new records between two cuts. */
+    public long pollWatermark(long nowEpochMs) {
+        traffic.getCutListener().handleCut(site, TrafficSpec.CutListener.NO_RANKING, 0, nowEpochMs);
+        advanceTo(nowEpochMs);
+        return watermark;
+    }
+
     public ModelledCut sealCut(String name, long windowStartMs, long nowEpochMs) {
         traffic.getCutListener().handleCut(site, name, windowStartMs, nowEpochMs);
         advanceTo(nowEpochMs);

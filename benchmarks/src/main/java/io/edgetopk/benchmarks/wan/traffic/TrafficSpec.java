@@ -9,6 +9,9 @@ import java.util.function.IntPredicate;
 public final class TrafficSpec {
     /** Is told of each cut before it is sealed. Sealing the same cuts of a sampler's sites in the same order gives the same counts. */
     public interface CutListener {
+        /** In place of a name: the events are sampled, and no cut is sealed. */
+        String NO_RANKING = "";
+
         CutListener NONE = (site, rankingName, windowStartMs, epochMs) -> {};
 
         void handleCut(int site, String rankingName, long windowStartMs, long epochMs);
