@@ -78,5 +78,5 @@ would make every answer `degraded` as soon as the first records expire. So each 
 | Failure | Change |
 |---|---|
 | That bound came from the times that the site keeps until the leader has judged its clock. The judgement dropped them, so a gap could go unreported | The bound survives the judgement |
-| Simulator seed 843: lost records had been dated ahead by a wrong clock, beyond the bound | The bound has the tolerance of clocks added. A larger error remains a known issue |
+| Simulator seed 843: lost records had been dated ahead by a wrong clock, beyond the bound | Adding the tolerance of clocks hid only small errors. [The bound never decreases](bugs/lost-records-dated-ahead.md) |
 | SIGTERM was a crash to a site, which loses nothing from the log. It left a gap at each restart | A site now writes its open block before it exits |

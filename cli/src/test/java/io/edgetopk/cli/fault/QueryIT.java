@@ -82,8 +82,8 @@ class QueryIT {
     void retainRecords() throws Exception {
         waitUntilSitesReport();
         cluster.runAdminCommand("c1", "records", "retain", "--fields", "key,client,status,bytes", "--retention", "10m");
-        // A site knows the times of the records that it lacks to within 5 s.
-        start = Instant.now().plusSeconds(events.isEmpty() ? 0 : 6);
+        // A site knows the times of the records that it lacks to within 1 s.
+        start = Instant.now().plusSeconds(events.isEmpty() ? 0 : 2);
         await().atMost(ProgramRun.TIMEOUT).until(() -> Instant.now().isAfter(start));
         cluster.getSiteIds().forEach(this::postEvents);
     }

@@ -1,8 +1,5 @@
 package io.edgetopk.simulator.check;
 
-import static java.util.Objects.requireNonNull;
-
-import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
@@ -44,7 +41,8 @@ public final class QueryChecker {
             expectedLogs.forEach((siteId, log) -> {
                 // No node can know of the events that a site saves after an operator has retired it.
                 SiteEntry entry = catalog.sites().get(siteId);
-                if (entry == null || entry.endedAtMs() > ((Window.Past) query.window()).fromMs()) {
+                boolean isListed = result.sites().stream().anyMatch(site -> site.id().equals(siteId));
+                if (isListed || entry == null || entry.endedAtMs() > ((Window.Past) query.window()).fromMs()) {
                     checkCoverage(queryId, query, result, log, startedAtUs);
                 }
             });
@@ -60,7 +58,6 @@ public final class QueryChecker {
     private void checkCounts(String queryId, RankingDefinition query, QueryResult result) {
         var window = (Window.Past) query.window();
         var counts = new long[keys.size()];
-        boolean hasEventDatedAhead = false;
         for (QueryResult.Site site : result.sites()) {
             long position = 0;
             for (Event event : ExpectedLog.find(expectedLogs, site.id()).listEvents(site.watermark())) {
@@ -70,7 +67,6 @@ public final class QueryChecker {
                         && site.gaps().stream().noneMatch(gap -> gap.first() <= current && current <= gap.last())
                         && window.matches().stream()
                                 .allMatch(match -> match.key().equals(keys.get(event.keyId())))) {
-                    hasEventDatedAhead |= event.timeMs() > event.trueTimeMs() + ClockOffsets.TOLERANCE_MS;
                     counts[event.keyId()] +=
                             query.projection().equals(Event.WEIGHTED) ? Math.max(0, event.weight()) : 1;
                 }
@@ -88,9 +84,7 @@ public final class QueryChecker {
                 .map(keyId -> new KeyCount(keys.get(keyId), counts[keyId]))
                 .toList();
         long total = Arrays.stream(counts).sum();
-        if (hasEventDatedAhead && requireNonNull(result.total()).longValueExact() < total) {
-            return; // A gap is reported by the true times of its events.
-        } else if (!BigInteger.valueOf(total).equals(result.total())
+        if (!BigInteger.valueOf(total).equals(result.total())
                 || !result.ranking().equals(expected)) {
             throw new PromiseViolation("query: id=" + queryId + " has total=" + result.total() + ", expected " + total
                     + ", over " + result.sites() + " in " + window + ", with " + result.ranking() + ", expected "

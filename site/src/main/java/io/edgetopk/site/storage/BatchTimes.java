@@ -51,11 +51,6 @@ record BatchTimes(long checkedMs, long fromMs, long untilMs) {
         return equals(NONE) ? 0 : Math.max(checkedMs + RESOLUTION_MS, untilMs) - 1;
     }
 
-    /** Returns an upper bound on the times of all batches, except those of a clock that was wrong. It is {@code unknownMs} if the log has no times. */
-    long boundAllTimesMs(long unknownMs) {
-        return equals(NONE) ? unknownMs : getMaxTimeMs() + TOLERANCE_MS;
-    }
-
     /** Adds the unchecked times to {@code correction} with their true times, which lie between the checked time and the present. */
     ClockCorrection extendCorrection(ClockCorrection correction) {
         if (untilMs == 0) {

@@ -53,6 +53,8 @@ final class CommitGroup implements SenderStates {
     private final Map<RankingCounts, Long> totalsByRanking = new HashMap<>();
     private final List<RetainedBatch> retainedBatches = new ArrayList<>();
     private @Nullable BatchTimes batchTimes;
+    /** The latest time that this group's records of batch times imply, or 0. */
+    private long maxEventTimeMs;
     private long recordCount;
     private long futureEventCount;
 
@@ -165,6 +167,7 @@ final class CommitGroup implements SenderStates {
         totalsByRanking.clear();
         retainedBatches.clear();
         batchTimes = null;
+        maxEventTimeMs = 0;
         recordCount = 0;
         futureEventCount = 0;
     }
@@ -309,10 +312,8 @@ final class CommitGroup implements SenderStates {
     }
 
     private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {
-        BatchTimes priorTimes = getBatchTimes();
-        if (newRecords.length > 0) {
-            writeBatchTime(batch.getTimeMs());
-        }
+        long priorTimeMs = getMaxEventTimeMs();
+        long clockTimeMs = batch.getTimeMs();
         // After the site's clock has gone back, events without a time would otherwise be too old.
         for (RankingCounts ranking : state.getCounts().getRankings()) {
             if (!ranking.isClosing()) {
@@ -321,12 +322,13 @@ final class CommitGroup implements SenderStates {
         }
         long first = getEndWatermark() + 1;
         if (newRecords.length > 0) {
+            writeBatchTime(clockTimeMs, batch.getTimeMs());
             List<RankingCounts> selected = selectRankings(batch, newRecords);
             if (selected.size() < state.getCounts().getRankings().size()) {
                 RankingOutcomes.markOverLimit(batch, state, ranking -> !selected.contains(ranking));
             }
             encoder.writeRecords(batch, newRecords, selected);
-            retainRecords(batch, newRecords, priorTimes);
+            retainRecords(batch, newRecords, priorTimeMs == 0 ? batch.getTimeMs() : priorTimeMs);
             recordCount += newRecords.length;
             futureEventCount += batch.countFutureEvents(newRecords);
         }
@@ -334,24 +336,35 @@ final class CommitGroup implements SenderStates {
         return new AppendResult.Saved(first, getEndWatermark(), false, repeatedCount, batch.getTimeMs());
     }
 
-    private void retainRecords(EventBatch batch, int[] newRecords, BatchTimes priorTimes) {
+    private void retainRecords(EventBatch batch, int[] newRecords, long priorTimeMs) {
         FieldBuffer fields = batch.getRetainedFields();
         if (fields != null) {
             var timesMs = new long[newRecords.length];
             Arrays.setAll(timesMs, index -> batch.getEventTimeMs(newRecords[index]));
-            long priorTimeMs = priorTimes.boundAllTimesMs(batch.getTimeMs());
             retainedBatches.add(new RetainedBatch(
                     fields, getEndWatermark() + 1, newRecords, timesMs, batch.getTimeMs(), priorTimeMs));
         }
     }
 
-    private void writeBatchTime(long timeMs) {
-        BatchTimes previous = getBatchTimes();
-        BatchTimes next = previous.addTime(timeMs, isClockChecked);
-        if (!next.equals(previous)) {
-            LogRecords.writeBatchTimes(records, next);
-            batchTimes = next;
+    private long getMaxEventTimeMs() {
+        return Math.max(state.getMaxEventTimeMs(), maxEventTimeMs);
+    }
+
+    /** Logs {@code clockTimeMs}. If a window has raised it to {@code batchTimeMs}, a record before that raises the bound on all times. */
+    private void writeBatchTime(long clockTimeMs, long batchTimeMs) {
+        BatchTimes next = getBatchTimes().addTime(clockTimeMs, isClockChecked);
+        if (batchTimeMs > Math.max(getMaxEventTimeMs(), next.getMaxTimeMs())) {
+            writeBatchTimes(new BatchTimes(batchTimeMs, 0, 0));
         }
+        if (!next.equals(getBatchTimes())) {
+            writeBatchTimes(next);
+        }
+    }
+
+    private void writeBatchTimes(BatchTimes times) {
+        LogRecords.writeBatchTimes(records, times);
+        batchTimes = times;
+        maxEventTimeMs = Math.max(maxEventTimeMs, times.getMaxTimeMs());
     }
 
     /**

@@ -348,7 +348,8 @@ final class DurableSiteStore implements SiteStore {
     }
 
     private RetainedRecords.LogEnd getLogEnd() {
-        return new RetainedRecords.LogEnd(getWatermark(), state.getBatchTimes().boundAllTimesMs(Long.MAX_VALUE));
+        long maxTimeMs = state.getMaxEventTimeMs();
+        return new RetainedRecords.LogEnd(getWatermark(), maxTimeMs == 0 ? Long.MAX_VALUE : maxTimeMs);
     }
 
     private RankingCounts getRanking(int rankingId) {

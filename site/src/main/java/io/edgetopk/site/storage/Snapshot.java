@@ -35,6 +35,9 @@ final class Snapshot {
     private final long senderSpillCount;
     private final CountSnapshot counts;
     private final long senderBytes;
+    /** The file ends with it, unless it is 0, which means that the batch times imply it. */
+    private final long maxEventTimeMs;
+
     private long fileBytes;
 
     /** Every key of {@code state} must be in the log, and every frame up to {@code position} must be applied. */
@@ -45,6 +48,7 @@ final class Snapshot {
         state.getHistory().writeTo(history);
         state.getMerges().writeTo(history);
         state.getBatchTimes().writeTo(history);
+        maxEventTimeMs = state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
         RunSet senderRuns = state.getSenders().getRuns();
         senders = state.getSenders().partitionSenders(maxSenderBytes);
         senderRunName = senderRuns.getNextSpillName();
@@ -111,6 +115,9 @@ final class Snapshot {
                 output.writeVarintArray(entry.getValue());
             }
             counts.writeCounts(writer);
+            if (maxEventTimeMs > 0) {
+                output.writeVarint(maxEventTimeMs);
+            }
             writer.finishAndSync();
             fileBytes = writer.getBlockOffset();
         }
@@ -156,6 +163,9 @@ final class Snapshot {
                     reader, keyCount, version1SpillCount, state.getWatermark(), state.getCounts());
         } else {
             CountSnapshot.readCounts(reader, keyCount, state.getCounts());
+            if (reader.hasRemaining()) {
+                state.raiseMaxEventTime(reader.getInput().readVarint());
+            }
         }
     }
 }

@@ -26,6 +26,7 @@ final class StoreState implements Closeable {
     private final SenderTable senders;
     private long watermark;
     private BatchTimes batchTimes = BatchTimes.NONE;
+    private long maxEventTimeMs;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -78,6 +79,16 @@ final class StoreState implements Closeable {
 
     void setBatchTimes(BatchTimes times) {
         batchTimes = times;
+        raiseMaxEventTime(times.getMaxTimeMs());
+    }
+
+    /** Returns an upper bound on the times of all events, or 0 if the log has no times. Unlike the batch times, it never decreases. */
+    long getMaxEventTimeMs() {
+        return maxEventTimeMs;
+    }
+
+    void raiseMaxEventTime(long timeMs) {
+        maxEventTimeMs = Math.max(maxEventTimeMs, timeMs);
     }
 
     long getWatermark() {

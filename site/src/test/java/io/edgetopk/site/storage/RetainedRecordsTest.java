@@ -32,6 +32,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetainedRecordsTest {
@@ -157,20 +158,42 @@ final class RetainedRecordsTest {
                 .containsExactly("3..3");
     }
 
-    /** The header of the next block bounds the lost record by the corrected clock. The expected gap is 1..1. */
-    @Test
-    void knownBugLostRecordThatAWrongClockDatedAheadIsNoGap() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void lostRecordThatAWrongClockDatedAheadIsAGap(boolean hasSnapshot, boolean hasLaterBlock) throws IOException {
+        fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1 << 20, 1 << 20));
         retainFields(FIELDS, RETENTION);
         commitRows(START_MS + 60_000, "/a lost");
         fixture.open(fixture.disk.killProcess());
         fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 20_000, 0, 0));
-        commitRows(START_MS + 20_000, "/a c1");
-        maintainAt(START_MS + 20_000);
+        String snapshotName = fixture.findFile(Snapshot.PREFIX);
+        for (int index = 0; hasSnapshot && fixture.disk.listFiles().contains(snapshotName); index++) {
+            fixture.commitAt(START_MS + 20_000, StoreFixture.createRandomKeys(index, 1000, 128));
+            fixture.finishTasks();
+        }
+        fixture.open(fixture.disk.killProcess());
+        long lostWatermark = fixture.store.getWatermark();
+        if (hasLaterBlock) {
+            commitRows(START_MS + 20_000, "/a c1");
+            maintainAt(START_MS + 20_000);
+        }
 
-        Cut cut = runQuery(Map.of(), START_MS + 60_000, START_MS + 61_000);
+        assertThat(formatGaps(runQuery(Map.of(), START_MS + 60_000, START_MS + 61_000)))
+                .containsExactly("1.." + lostWatermark);
+        assertThat(formatGaps(runQuery(Map.of(), START_MS + 61_000, START_MS + 62_000)))
+                .isEmpty();
+    }
 
-        assertThat(formatKeys(cut)).isEmpty();
-        assertThat(formatGaps(cut)).isEmpty();
+    @Test
+    void lostRecordThatAWindowDatedAheadIsAGap() throws IOException {
+        saveEntry("recent", RankingDefinition.fromFields(Map.of("window", "1m")));
+        retainFields(FIELDS, RETENTION);
+        fixture.store.sealCut(catalog.findEntry("recent").orElseThrow().id(), START_MS + HOUR_MS);
+        long timeMs = ((AppendResult.Saved) commitRows(START_MS, "/a lost")).timeMs();
+        fixture.open(fixture.disk.killProcess());
+
+        assertThat(timeMs).isGreaterThan(START_MS + HOUR_MS / 2);
+        assertThat(formatGaps(runQuery(Map.of(), timeMs, timeMs + 1))).containsExactly("1..1");
     }
 
     @Test
