@@ -13,6 +13,7 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +136,14 @@ class PeriodClockTest {
 
         assertThat(getCoverage().windowStartMs()).isEqualTo(period.startMs());
         assertThat(getCoverage().lacksInput()).isEqualTo(lacksInput);
+    }
+
+    @Test
+    void updateThatAssumesNoSiteIsRefusedWhileASiteIsNotRetired() {
+        var update = new PeriodUpdate(cluster.coordinator.getCatalog().version(), true, new TreeMap<>(Map.of("r", period)), List.of(), List.of(), List.of());
+
+        assertThat(cluster.commit(Commands.updatePeriods(update))).isNotEmpty();
+        assertThat(cluster.coordinator.getCatalog().findClosing("r").orElseThrow().isDue()).isFalse();
     }
 
     private void closePeriod() {

@@ -147,6 +147,7 @@ class GoldenFormatTest {
         var calendar = new Window.Calendar(Window.Period.DAY, ZoneId.of("Asia/Tokyo"), 5000);
         var command = new Command.UpdatePeriods(new PeriodUpdate(
                 7,
+                true,
                 new TreeMap<>(Map.of("daily", new Window.Closing(calendar, 9, 1_800_025_200_000L, true))),
                 List.of(AnswerPart.ofWhole(new AnswerId(5, 1_800_025_199_999L), new byte[] {1, 2, 3})),
                 List.of(new AnswerId(6, 1)),

@@ -142,9 +142,7 @@ final class PeriodPhases {
             context.trace(() -> "FINAL " + id + ": " + SimulationContext.summarize(proof.answer()));
             boolean hasCopy =
                     context.sites.stream().anyMatch(site -> site.getNode().hasSavedAnswer(bytes));
-            // A period can close just before the first site registers.
             if (!hasCopy
-                    && !proof.answer().sites().isEmpty()
                     && state.sites().stream().anyMatch(site -> site.state() != Answer.SiteState.RETIRED)) {
                 throw new PromiseViolation("final: " + id + " is served before any site has its copy");
             }

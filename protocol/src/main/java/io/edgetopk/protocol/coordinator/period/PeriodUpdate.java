@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * The transitions of one log entry. See {@link PeriodLedger}.
  *
  * @param catalogVersion the update is refused for any other
+ * @param assumesNoSite true if every site was retired, so that a period closes without copies. The update is refused once a site is not.
  * @param closings by ranking name. The catalog chooses each {@code countsId}.
  * @param parts of the answers to decide
  * @param releasedIds the answers that a majority of the replicas has stored
@@ -19,27 +20,30 @@ import java.util.TreeMap;
  */
 public record PeriodUpdate(
         int catalogVersion,
+        boolean assumesNoSite,
         SortedMap<String, Window.Closing> closings,
         List<AnswerPart> parts,
         List<AnswerId> releasedIds,
         List<AnswerId> skippedIds) {
     public static PeriodUpdate ofClosings(int catalogVersion, SortedMap<String, Window.Closing> closings) {
-        return new PeriodUpdate(catalogVersion, closings, List.of(), List.of(), List.of());
+        return new PeriodUpdate(catalogVersion, false, closings, List.of(), List.of(), List.of());
     }
 
     /** Gives up the final answer of {@code closing}, unless the period has been decided meanwhile. */
     public static PeriodUpdate ofSkip(int catalogVersion, ClosingPeriod closing) {
-        return new PeriodUpdate(catalogVersion, new TreeMap<>(), List.of(), List.of(), List.of(closing.getFinalId()));
+        return new PeriodUpdate(catalogVersion, false, new TreeMap<>(), List.of(), List.of(), List.of(closing.getFinalId()));
     }
 
     public static PeriodUpdate read(BitReader reader) {
         int catalogVersion = reader.readInt("catalogVersion");
+        boolean assumesNoSite = reader.readBoolean();
         SortedMap<String, Window.Closing> closings = new TreeMap<>();
         for (int count = reader.readInt("closing count"); count > 0; count--) {
             closings.put(reader.readString(), CalendarCodec.readClosing(reader));
         }
         return new PeriodUpdate(
                 catalogVersion,
+                assumesNoSite,
                 closings,
                 reader.readList(() -> AnswerPart.read(reader)),
                 reader.readList(() -> AnswerId.read(reader)),
@@ -48,6 +52,7 @@ public record PeriodUpdate(
 
     public void write(BitWriter writer) {
         writer.writeUnsigned(catalogVersion);
+        writer.writeBoolean(assumesNoSite);
         writer.writeList(closings.entrySet(), entry -> {
             writer.writeString(entry.getKey());
             CalendarCodec.writeClosing(writer, entry.getValue());

@@ -232,6 +232,8 @@ public final class RankingRegistry {
     String setClosings(PeriodUpdate command, int versionEra, Collection<SiteRecord> sites) {
         if (command.catalogVersion() != catalog.version()) {
             return "the catalog has changed since version " + command.catalogVersion();
+        } else if (command.assumesNoSite() && !sites.stream().allMatch(SiteRecord::isRetired)) {
+            return "a site has joined or has been reset since the update was proposed";
         }
         RankingCatalog updated = catalog;
         for (Map.Entry<String, Window.Closing> change : command.closings().entrySet()) {

@@ -49,6 +49,7 @@ class PeriodCloserTest {
         cluster.runForSeconds(10);
 
         assertThat(cluster.getState().listClosedAnswers()).hasSize(1);
+        assertThat(cluster.proposals).allMatch(PeriodUpdate::assumesNoSite);
     }
 
     @Test
@@ -94,6 +95,7 @@ class PeriodCloserTest {
 
         assertThat(cluster.countCopies(FINAL_TIME_MS)).isEqualTo(3);
         assertThat(cluster.getState().listClosedAnswers()).hasSize(1);
+        assertThat(cluster.proposals).noneMatch(PeriodUpdate::assumesNoSite);
     }
 
     @Test
