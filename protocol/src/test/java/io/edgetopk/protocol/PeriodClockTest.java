@@ -140,10 +140,21 @@ class PeriodClockTest {
 
     @Test
     void updateThatAssumesNoSiteIsRefusedWhileASiteIsNotRetired() {
-        var update = new PeriodUpdate(cluster.coordinator.getCatalog().version(), true, new TreeMap<>(Map.of("r", period)), List.of(), List.of(), List.of());
+        var update = new PeriodUpdate(
+                cluster.coordinator.getCatalog().version(),
+                true,
+                new TreeMap<>(Map.of("r", period)),
+                List.of(),
+                List.of(),
+                List.of());
 
         assertThat(cluster.commit(Commands.updatePeriods(update))).isNotEmpty();
-        assertThat(cluster.coordinator.getCatalog().findClosing("r").orElseThrow().isDue()).isFalse();
+        assertThat(cluster.coordinator
+                        .getCatalog()
+                        .findClosing("r")
+                        .orElseThrow()
+                        .isDue())
+                .isFalse();
     }
 
     private void closePeriod() {

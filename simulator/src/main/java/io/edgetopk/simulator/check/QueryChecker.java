@@ -41,7 +41,8 @@ public final class QueryChecker {
             expectedLogs.forEach((siteId, log) -> {
                 // No node can know of the events that a site saves after an operator has retired it.
                 SiteEntry entry = catalog.sites().get(siteId);
-                boolean isListed = result.sites().stream().anyMatch(site -> site.id().equals(siteId));
+                boolean isListed =
+                        result.sites().stream().anyMatch(site -> site.id().equals(siteId));
                 if (isListed || entry == null || entry.endedAtMs() > ((Window.Past) query.window()).fromMs()) {
                     checkCoverage(queryId, query, result, log, startedAtUs);
                 }

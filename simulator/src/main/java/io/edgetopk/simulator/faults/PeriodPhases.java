@@ -142,8 +142,7 @@ final class PeriodPhases {
             context.trace(() -> "FINAL " + id + ": " + SimulationContext.summarize(proof.answer()));
             boolean hasCopy =
                     context.sites.stream().anyMatch(site -> site.getNode().hasSavedAnswer(bytes));
-            if (!hasCopy
-                    && state.sites().stream().anyMatch(site -> site.state() != Answer.SiteState.RETIRED)) {
+            if (!hasCopy && state.sites().stream().anyMatch(site -> site.state() != Answer.SiteState.RETIRED)) {
                 throw new PromiseViolation("final: " + id + " is served before any site has its copy");
             }
             servedProofs.put(id, proof);

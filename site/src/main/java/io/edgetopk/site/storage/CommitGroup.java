@@ -55,6 +55,7 @@ final class CommitGroup implements SenderStates {
     private @Nullable BatchTimes batchTimes;
     /** The latest time that this group's records of batch times imply, or 0. */
     private long maxEventTimeMs;
+
     private long recordCount;
     private long futureEventCount;
 

@@ -158,7 +158,7 @@ final class DurableSiteStore implements SiteStore {
 
     @Override
     public boolean isErasureBlocked() {
-        return phase == Phase.SYNCED && counts.hasDeletedRankings();
+        return phase == Phase.SYNCED && state.hasDataToErase();
     }
 
     @Override

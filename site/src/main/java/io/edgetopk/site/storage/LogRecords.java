@@ -343,6 +343,7 @@ final class LogRecords {
 
     private void applyRegistration(ByteReader input) {
         Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
+        state.detectPurge(registration);
         state.getHistory().setRegistration(registration);
         state.getCounts().applyCatalog(registration.getCountedRankings(), input.readVarint());
         state.dropReassignedLogs();

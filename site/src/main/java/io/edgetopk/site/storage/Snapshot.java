@@ -48,7 +48,8 @@ final class Snapshot {
         state.getHistory().writeTo(history);
         state.getMerges().writeTo(history);
         state.getBatchTimes().writeTo(history);
-        maxEventTimeMs = state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
+        maxEventTimeMs =
+                state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
         RunSet senderRuns = state.getSenders().getRuns();
         senders = state.getSenders().partitionSenders(maxSenderBytes);
         senderRunName = senderRuns.getNextSpillName();

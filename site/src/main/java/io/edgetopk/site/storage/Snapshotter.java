@@ -100,7 +100,7 @@ final class Snapshotter {
         return pending == null
                 && logBytes > 0
                 && (eventBytes >= Math.max(settings.minSnapshotLogBytes(), snapshotBytes / 2)
-                        || counts.hasDeletedRankings()
+                        || state.hasDataToErase()
                         || hasUnpurgedSegment
                         || counts.getExpiredRunBytes() > snapshotBytes
                         || state.getSenders().getUsedBytes() > settings.senderBytes());
@@ -117,11 +117,12 @@ final class Snapshotter {
     /** Captures the state at the end of the log, which must be synced and applied. */
     void startSnapshot() throws IOException {
         pending = new Snapshot(state, log.getEndPosition(), settings.senderBytes());
-        if (pending.getSpillProgress().isPresent() || state.getCounts().hasDeletedRankings() || hasUnpurgedSegment) {
+        if (pending.getSpillProgress().isPresent() || state.hasDataToErase() || hasUnpurgedSegment) {
             log.tryStartSegment(); // The last segment can hold expired and deleted keys.
             hasUnpurgedSegment = log.isInsideSegment(log.getEndPosition());
         }
-        purgePosition = state.getCounts().hasDeletedRankings() ? log.getEndPosition() : purgePosition;
+        purgePosition = state.hasDataToErase() ? log.getEndPosition() : purgePosition;
+        state.handleSnapshotStarted();
         capturedKeyBytes = getKeyBytes();
         startTaskIfSpace();
     }

@@ -27,6 +27,7 @@ final class StoreState implements Closeable {
     private long watermark;
     private BatchTimes batchTimes = BatchTimes.NONE;
     private long maxEventTimeMs;
+    private boolean hasPurgedQueries;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -67,6 +68,23 @@ final class StoreState implements Closeable {
     void dropReassignedLogs() {
         history.getRegistration()
                 .ifPresent(saved -> merges.dropReassignedLogs(saved.catalog(), logId, counts.getRankings()));
+    }
+
+    /** Call before the history takes {@code next}. The earlier registrations have the queries, whose conditions are retained values. */
+    void detectPurge(Registration next) {
+        hasPurgedQueries |= history.getRegistration()
+                .flatMap(saved -> saved.catalog().findRetention())
+                .filter(retention -> !next.catalog().containsId(retention.id()))
+                .isPresent();
+    }
+
+    /** Returns true if the log has a deleted ranking or purged queries, which only a snapshot erases. */
+    boolean hasDataToErase() {
+        return counts.hasDeletedRankings() || hasPurgedQueries;
+    }
+
+    void handleSnapshotStarted() {
+        hasPurgedQueries = false;
     }
 
     SenderTable getSenders() {

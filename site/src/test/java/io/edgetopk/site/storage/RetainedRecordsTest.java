@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -331,6 +333,25 @@ final class RetainedRecordsTest {
                 .doesNotContain("secret-client");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeErasesTheValuesThatQueriesHaveMatched(boolean isKilled) throws IOException {
+        fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1 << 20, 1 << 20));
+        retainFields(FIELDS, RETENTION);
+        rankClients(new KeyMatch(List.of("client"), "", Key.of("secret-client")));
+        assertThat(hasTextAtAnyBitOffset("secret-client")).isTrue();
+
+        catalog = catalog.withoutRanking(catalog.version() + 1, RankingCatalog.QUERY_PREFIX)
+                .withoutRanking(catalog.version() + 1, RankingCatalog.RETENTION_NAME);
+        fixture.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        if (isKilled) {
+            fixture.open(fixture.disk.killProcess());
+        }
+        fixture.finishTasks();
+
+        assertThat(hasTextAtAnyBitOffset("secret-client")).isFalse();
+    }
+
     @Test
     void keysBeyondTheTableAreBoundedAndRecountedOnDemand() throws IOException {
         fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1024, 1 << 20));
@@ -376,6 +397,18 @@ final class RetainedRecordsTest {
                         .getCoverage()
                         .stopped())
                 .isTrue();
+    }
+
+    /** A catalog is a stream of bits. The first and last byte of a shifted text depend on its neighbours. */
+    private boolean hasTextAtAnyBitOffset(String text) throws IOException {
+        String content = StoreFixture.readText(fixture.disk);
+        return IntStream.range(0, Byte.SIZE).anyMatch(offset -> {
+            var writer = new BitWriter();
+            IntStream.range(0, offset).forEach(unused -> writer.writeBoolean(false));
+            writer.writeString(text);
+            byte[] bytes = writer.toByteArray();
+            return content.contains(new String(bytes, 3, bytes.length - 4, ISO_8859_1));
+        });
     }
 
     private void retainFields(List<String> fields, Window.Retention retention) {

@@ -144,7 +144,13 @@ public final class PeriodCloser {
                 .toList();
         return closings.isEmpty() && parts.isEmpty() && releasedIds.isEmpty()
                 ? Optional.empty()
-                : Optional.of(new PeriodUpdate(state.catalogVersion(), state.streamActiveSites().findAny().isEmpty(), closings, parts, releasedIds, List.of()));
+                : Optional.of(new PeriodUpdate(
+                        state.catalogVersion(),
+                        state.streamActiveSites().findAny().isEmpty(),
+                        closings,
+                        parts,
+                        releasedIds,
+                        List.of()));
     }
 
     private Optional<Window.Closing> advanceOpenPeriod(PeriodState state, ClosingPeriod closing) {

@@ -31,7 +31,8 @@ public record PeriodUpdate(
 
     /** Gives up the final answer of {@code closing}, unless the period has been decided meanwhile. */
     public static PeriodUpdate ofSkip(int catalogVersion, ClosingPeriod closing) {
-        return new PeriodUpdate(catalogVersion, false, new TreeMap<>(), List.of(), List.of(), List.of(closing.getFinalId()));
+        return new PeriodUpdate(
+                catalogVersion, false, new TreeMap<>(), List.of(), List.of(), List.of(closing.getFinalId()));
     }
 
     public static PeriodUpdate read(BitReader reader) {
