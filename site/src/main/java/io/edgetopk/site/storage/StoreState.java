@@ -26,6 +26,8 @@ final class StoreState implements Closeable {
     private final SenderTable senders;
     private long watermark;
     private BatchTimes batchTimes = BatchTimes.NONE;
+    private long maxEventTimeMs;
+    private boolean hasPurgedQueries;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -68,6 +70,23 @@ final class StoreState implements Closeable {
                 .ifPresent(saved -> merges.dropReassignedLogs(saved.catalog(), logId, counts.getRankings()));
     }
 
+    /** Call before the history takes {@code next}. The earlier registrations have the queries, whose conditions are retained values. */
+    void detectPurge(Registration next) {
+        hasPurgedQueries |= history.getRegistration()
+                .flatMap(saved -> saved.catalog().findRetention())
+                .filter(retention -> !next.catalog().containsId(retention.id()))
+                .isPresent();
+    }
+
+    /** Returns true if the log has a deleted ranking or purged queries, which only a snapshot erases. */
+    boolean hasDataToErase() {
+        return counts.hasDeletedRankings() || hasPurgedQueries;
+    }
+
+    void handleSnapshotStarted() {
+        hasPurgedQueries = false;
+    }
+
     SenderTable getSenders() {
         return senders;
     }
@@ -78,6 +97,16 @@ final class StoreState implements Closeable {
 
     void setBatchTimes(BatchTimes times) {
         batchTimes = times;
+        raiseMaxEventTime(times.getMaxTimeMs());
+    }
+
+    /** Returns an upper bound on the times of all events, or 0 if the log has no times. Unlike the batch times, it never decreases. */
+    long getMaxEventTimeMs() {
+        return maxEventTimeMs;
+    }
+
+    void raiseMaxEventTime(long timeMs) {
+        maxEventTimeMs = Math.max(maxEventTimeMs, timeMs);
     }
 
     long getWatermark() {

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -32,6 +34,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetainedRecordsTest {
@@ -157,20 +160,42 @@ final class RetainedRecordsTest {
                 .containsExactly("3..3");
     }
 
-    /** The header of the next block bounds the lost record by the corrected clock. The expected gap is 1..1. */
-    @Test
-    void knownBugLostRecordThatAWrongClockDatedAheadIsNoGap() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void lostRecordThatAWrongClockDatedAheadIsAGap(boolean hasSnapshot, boolean hasLaterBlock) throws IOException {
+        fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1 << 20, 1 << 20));
         retainFields(FIELDS, RETENTION);
         commitRows(START_MS + 60_000, "/a lost");
         fixture.open(fixture.disk.killProcess());
         fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 20_000, 0, 0));
-        commitRows(START_MS + 20_000, "/a c1");
-        maintainAt(START_MS + 20_000);
+        String snapshotName = fixture.findFile(Snapshot.PREFIX);
+        for (int index = 0; hasSnapshot && fixture.disk.listFiles().contains(snapshotName); index++) {
+            fixture.commitAt(START_MS + 20_000, StoreFixture.createRandomKeys(index, 1000, 128));
+            fixture.finishTasks();
+        }
+        fixture.open(fixture.disk.killProcess());
+        long lostWatermark = fixture.store.getWatermark();
+        if (hasLaterBlock) {
+            commitRows(START_MS + 20_000, "/a c1");
+            maintainAt(START_MS + 20_000);
+        }
 
-        Cut cut = runQuery(Map.of(), START_MS + 60_000, START_MS + 61_000);
+        assertThat(formatGaps(runQuery(Map.of(), START_MS + 60_000, START_MS + 61_000)))
+                .containsExactly("1.." + lostWatermark);
+        assertThat(formatGaps(runQuery(Map.of(), START_MS + 61_000, START_MS + 62_000)))
+                .isEmpty();
+    }
 
-        assertThat(formatKeys(cut)).isEmpty();
-        assertThat(formatGaps(cut)).isEmpty();
+    @Test
+    void lostRecordThatAWindowDatedAheadIsAGap() throws IOException {
+        saveEntry("recent", RankingDefinition.fromFields(Map.of("window", "1m")));
+        retainFields(FIELDS, RETENTION);
+        fixture.store.sealCut(catalog.findEntry("recent").orElseThrow().id(), START_MS + HOUR_MS);
+        long timeMs = ((AppendResult.Saved) commitRows(START_MS, "/a lost")).timeMs();
+        fixture.open(fixture.disk.killProcess());
+
+        assertThat(timeMs).isGreaterThan(START_MS + HOUR_MS / 2);
+        assertThat(formatGaps(runQuery(Map.of(), timeMs, timeMs + 1))).containsExactly("1..1");
     }
 
     @Test
@@ -308,6 +333,25 @@ final class RetainedRecordsTest {
                 .doesNotContain("secret-client");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void purgeErasesTheValuesThatQueriesHaveMatched(boolean isKilled) throws IOException {
+        fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1 << 20, 1 << 20));
+        retainFields(FIELDS, RETENTION);
+        rankClients(new KeyMatch(List.of("client"), "", Key.of("secret-client")));
+        assertThat(hasTextAtAnyBitOffset("secret-client")).isTrue();
+
+        catalog = catalog.withoutRanking(catalog.version() + 1, RankingCatalog.QUERY_PREFIX)
+                .withoutRanking(catalog.version() + 1, RankingCatalog.RETENTION_NAME);
+        fixture.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog));
+        if (isKilled) {
+            fixture.open(fixture.disk.killProcess());
+        }
+        fixture.finishTasks();
+
+        assertThat(hasTextAtAnyBitOffset("secret-client")).isFalse();
+    }
+
     @Test
     void keysBeyondTheTableAreBoundedAndRecountedOnDemand() throws IOException {
         fixture = new StoreFixture(StoreFixture.createSettings(1 << 20, 1024, 1 << 20));
@@ -353,6 +397,18 @@ final class RetainedRecordsTest {
                         .getCoverage()
                         .stopped())
                 .isTrue();
+    }
+
+    /** A catalog is a stream of bits. The first and last byte of a shifted text depend on its neighbours. */
+    private boolean hasTextAtAnyBitOffset(String text) throws IOException {
+        String content = StoreFixture.readText(fixture.disk);
+        return IntStream.range(0, Byte.SIZE).anyMatch(offset -> {
+            var writer = new BitWriter();
+            IntStream.range(0, offset).forEach(unused -> writer.writeBoolean(false));
+            writer.writeString(text);
+            byte[] bytes = writer.toByteArray();
+            return content.contains(new String(bytes, 3, bytes.length - 4, ISO_8859_1));
+        });
     }
 
     private void retainFields(List<String> fields, Window.Retention retention) {
