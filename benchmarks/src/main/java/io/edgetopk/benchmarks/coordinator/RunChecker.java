@@ -5,6 +5,7 @@ import io.edgetopk.benchmarks.coordinator.AnswerRecorder.ReceivedAnswer;
 import io.edgetopk.benchmarks.coordinator.CutRecorder.SealedCut;
 import io.edgetopk.benchmarks.wan.AnswerChecker;
 import io.edgetopk.benchmarks.wan.DelayRecorder;
+import io.edgetopk.benchmarks.wan.traffic.SiteTraffic;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Json;
