@@ -60,6 +60,8 @@ Single seeds misled: they showed `regional` 5% dearer and `create-five` 2 s slow
 when the site spills. The window of `young-lost-8` contains that spill. With lost sites, the complete answer was blocked for 12.5% of the time instead of 11.3% in `young-lost-8`,
 37% instead of 35% in `flash-crowd-lost-8`, and 6% instead of 10% in `drifting-lost-8`.
 
+On real processes (12 sites, the `channels` workload, 40 s), a site's sockets carried 839 B/s, against 1,648 with 0.4.0.
+
 A model had predicted 430 B/s for the first minute of `live-channels`. Of the 609, the payload is 326, and the rest is headers and repeated datagrams, with a round in one tick of three.
 The first two minutes average 428.
 
@@ -68,6 +70,8 @@ The first two minutes average 428.
 - **That the verifier was complete.** It was sound, but ranked locators have a lower bound of 0, so the threshold fell to 0 and the next round asked for every key: 1,614 names in
   `from-empty`. It now presumes a threshold from their estimates when it chooses the unproved keys. The proof does not use that threshold.
 - **That a name and its locator are two candidates.** Both took a rank among the leaders, so the planner aimed at the wrong k-th count.
+- **That dropping an unwatched name leaves it at the border.** Its locator's entry applies instead. The planner released each of two names once it was proved, and the rounds
+  of one cut alternated between them. The simulator found it. A site now keeps such a name until its next cut.
 - **That lower borders would pay once entries are cheap.** Half the border saved 10% in the first minute of `live-channels`. But lowering it sooner while locators are on raised the
   first two minutes from 428 B/s to between 449 and 562, because the sites sent more keys.
 - **That locators would shorten a start.** In `create-five` they save 40% of the bytes for keys, but add a sixth to the rounds.
