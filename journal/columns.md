@@ -81,7 +81,9 @@ Peak resident memory of a replay of 2,000 sites, with 4.2 million entries after 
 *Wrong guess:* that late marking saves memory. G1 resizes the heap by its use at the end of marking, garbage included, so with 75 and 30 each cycle grew it by a sixth.
 The options are now 55, 25 and 45. The smaller heap has up to three times as much time in pauses: 30 against 10 ms a second.
 
-With locators, that start peaks at 4,477 entries a site, against 1,970 later. The heap is sized by the peak, and G1 hardly shrinks it.
+The heap is sized by the peak of entries, and G1 hardly shrinks it. With the final code, a replay of 4,000 sites (7.7 million entries, 523 MB live) peaked at 1,690 MB
+resident, without links or Raft. It ran under a load average of 227, and took 2.05 cores, with 264 ms of pauses for each second of the log, the longest 187 ms. When
+pauses exceed their goal, G1 shrinks the young generation, which promotes the columns below. Whether that happens on an idle machine is not measured; a larger `NewSize` would trade memory for it.
 
 What the collector still copies is the columns of keys and ids, which 38% of the reports replace. To recycle those too, the id would move into the row, and the coordinator's
 certificates would find their keys in the `KeyTable`. A snapshot would then have to capture that table.
@@ -96,3 +98,11 @@ A snapshot retains the rows instead of copying them, which takes the protocol th
 A batch has each key's bytes once. Names that an earlier batch had already are 3% of a steady log at 4,000 sites, and 23% of a start (35 of 156 MB), before locators.
 A dictionary would make an entry unreadable without the state, so none was built. If it is needed: refer to a key that the ranking's `KeyTable` has by its locator,
 resolve all references before the batch is applied, and treat a report with an unresolved one as outdated.
+
+## Real replicas
+
+Two runs of modelled sites against replicas on 8 cores each, with 180 ms round trips, before the last changes above (the skipped keepalives, the bounded pool,
+the JVM options and the lookup by hash). At 4,000 x 6 the leader took 3.3 cores and 3.1 GB, and a follower 1.9 cores. At 400 x 100 the leader took 4.2 cores and 3.8 GB.
+
+In their flight recordings decoding was 12 to 18% of the leader's samples, the sums 10 to 18%, and the planner's pass 4 to 7%. *Not expected:* naming the sites that block
+an unproved ranking took 17 and 23%. It read the rows of every site, for each of two publications and again at each change of a stale flag. A scope now keeps that result, and reads the key ids first.
