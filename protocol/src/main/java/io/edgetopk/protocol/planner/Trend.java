@@ -23,6 +23,9 @@ final class Trend {
     /** True if the key is active, except at lost sites. Its total would be too high again if it became dormant. */
     boolean hasLostOffsets;
 
+    /** True if the key is a name, and the entry of its locator at a reachable site is above 0. That entry gives no lower bound. */
+    boolean hasLocatorCount;
+
     /** By how much the offsets of all sites together may exceed the counts. It is not positive for a ranked key. */
     double headroom = Double.POSITIVE_INFINITY;
 
@@ -79,11 +82,12 @@ final class Trend {
         untrackedVelocity += locator.untrackedVelocity;
         unwatchedSlack += locator.unwatchedSlack;
         lostUpper += locator.lostUpper;
+        hasLocatorCount = locator.entryUpper > 0;
     }
 
     /** Returns true if the sites keep the key's total exact without a rule. */
     boolean isExactUnwatched() {
-        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets && siteHeadroom <= Math.max(0, headroom);
+        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets && !hasLocatorCount && siteHeadroom <= Math.max(0, headroom);
     }
 
     /** Returns true if offsets can replace the rule of this watched key. */
