@@ -72,6 +72,7 @@ The first two minutes average 428.
 - **That a name and its locator are two candidates.** Both took a rank among the leaders, so the planner aimed at the wrong k-th count.
 - **That dropping an unwatched name leaves it at the border.** Its locator's entry applies instead. The planner released each of two names once it was proved, and the rounds
   of one cut alternated between them. The simulator found it. A site now keeps such a name until its next cut.
+- **That every unwatched name is exact under borders of 0.** Not where a locator has a count. The planner then asked for nothing, and the ranking stayed blocked. It now watches such a name.
 - **That lower borders would pay once entries are cheap.** Half the border saved 10% in the first minute of `live-channels`. But lowering it sooner while locators are on raised the
   first two minutes from 428 B/s to between 449 and 562, because the sites sent more keys.
 - **That locators would shorten a start.** In `create-five` they save 40% of the bytes for keys, but add a sixth to the rounds.

@@ -166,10 +166,13 @@ public final class Planner {
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
-            // Every unwatched name without a count under its locator is exact already. More watched keys would only fill a returning site's
+            // Every unwatched name without a count under its locator is exact already. More watched keys would only
+            // fill a returning site's
             // capacity.
-            exactKeys.removeIf(
-                    key -> !key.isLocator() && !Objects.requireNonNull(trends.get(key)).hasLocatorCount && !targets.watchList().containsKey(key) && !isDormant(key, trends));
+            exactKeys.removeIf(key -> !key.isLocator()
+                    && !Objects.requireNonNull(trends.get(key)).hasLocatorCount
+                    && !targets.watchList().containsKey(key)
+                    && !isDormant(key, trends));
         }
 
         // What a lost site leaves open stays open, so asking for its unrounded sums would be a round in every tick.

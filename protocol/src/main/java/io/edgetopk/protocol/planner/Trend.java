@@ -87,7 +87,11 @@ final class Trend {
 
     /** Returns true if the sites keep the key's total exact without a rule. */
     boolean isExactUnwatched() {
-        return unwatchedSlack == 0 && untracked == 0 && !hasLostOffsets && !hasLocatorCount && siteHeadroom <= Math.max(0, headroom);
+        return unwatchedSlack == 0
+                && untracked == 0
+                && !hasLostOffsets
+                && !hasLocatorCount
+                && siteHeadroom <= Math.max(0, headroom);
     }
 
     /** Returns true if offsets can replace the rule of this watched key. */

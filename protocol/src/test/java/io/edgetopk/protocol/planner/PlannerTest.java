@@ -8,8 +8,10 @@ import io.edgetopk.protocol.MapCut;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.Rule;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
@@ -43,6 +45,31 @@ class PlannerTest {
     private long nowMs;
     private int roundCount;
     private int planCount;
+    private Set<Key> roundKeys = Set.of();
+
+    @Test
+    void roundAsksForANameThatALocatorCoversUnderBordersOfZero() {
+        sites.get(1).counts.putAll(Map.of(Key.of("b"), 3L, Key.of("c"), 3L));
+        runTicks(40, Map.of("a", 100));
+        Key name = Key.of("/videos/channel-1/playlist.m3u8");
+        sites.get(1).counts.put(name, 2L);
+        sites.get(1).report(CutKind.NEW);
+        sites.get(0).counts.put(name, 1L);
+        sites.get(0)
+                .plans
+                .add(PlanCodec.encode(new Plan(
+                        false,
+                        targets.limits().withLocators(Locators.MAX_BIT_COUNT, LocatorMode.PAUSED),
+                        List.of(Locators.createForCluster(1).computeLocator(name)),
+                        List.of(new Plan.Assignment(-1, Rule.LOCAL)))));
+        sites.get(0).report(CutKind.NEW);
+        assertThat(sites).allMatch(site -> site.certificate.getBorder() == 0);
+        assertThat(verify().unprovedKeys()).contains(name);
+
+        runPlanner();
+
+        assertThat(roundKeys).contains(name);
+    }
 
     @Test
     void emptyClusterAsksForAFewKeysPerRank() {
@@ -170,6 +197,7 @@ class PlannerTest {
                 nowMs));
         boolean isChanged = !decision.targets().equals(targets);
         targets = decision.targets();
+        roundKeys = decision.unprovedKeys();
         PlanBuilder builder = new PlanBuilder(targets, Locators.createForCluster(1));
         for (Site site : sites) {
             if (decision.urgent()
