@@ -101,7 +101,9 @@ class InterruptedMembershipChangeTest {
         List<String> members = List.of("a", "b", "c");
         group.startJoiningReplica("c", members);
         interruptChangeUntilReelection(members);
-        group.writeValue(leader, "acknowledged");
+        var acknowledged = new LogPosition(
+                getReport(leader).lastEntry().term(),
+                group.writeValue(leader, "acknowledged").logIndex());
 
         group.partitionReplicas("c", "a");
         group.partitionReplicas("c", "b");
@@ -110,12 +112,12 @@ class InterruptedMembershipChangeTest {
         // Neither old member knows c, so none is elected. Raft alone would elect one of them and lose the write.
         group.healPartitions();
         waitUntil(() -> getReport(leader).fence() != null);
-        // A record also covers the uncommitted entries that only the restored replica had.
-        assertThat(getReport(leader)
-                        .fence()
-                        .lastEntry()
-                        .compareTo(getReport("c").lastEntry()))
-                .isBetween(0, isRebooted ? 0 : Integer.MAX_VALUE);
+        // A record covers only what the leader had synced. It sends an entry before that, so c can have a later one.
+        assertThat(getReport(leader).fence().lastEntry())
+                .isGreaterThanOrEqualTo(isRebooted ? getReport("c").lastEntry() : acknowledged);
+        // A fence that is derived from the report of c replaces that of the record.
+        waitUntil(() ->
+                getReport(leader).fence().lastEntry().equals(getReport("c").lastEntry()));
         assertContinuously(() -> !getReport("a").isLeader() && !getReport("b").isLeader());
     }
 

@@ -308,8 +308,8 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Commits {@code value} through replica {@code id}, with retries. */
-    void writeValue(String id, String value) {
-        retryUntilSuccess(
+    CommitResult writeValue(String id, String value) {
+        return retryUntilSuccess(
                 () -> replicas.get(id).submitCommand(value.getBytes(UTF_8)).get());
     }
 
