@@ -20,7 +20,7 @@ final class RejectedRetryTest extends SiteFixture {
 
     @ParameterizedTest
     @MethodSource("listRequests")
-    void retryOfARetainedBatchIsADuplicate(String requestQuery, String requestBody) throws Exception {
+    void retryOfASavedBatchIsADuplicate(String requestQuery, String requestBody) throws Exception {
         query = requestQuery;
         body = requestBody;
         leader.submitCommand(Commands.putRanking("paths", RankingDefinition.fromFields(Map.of("key", "path"))));
