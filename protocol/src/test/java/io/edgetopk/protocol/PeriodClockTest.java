@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site's certificate of a closing period ends after that period if a wrong clock may have moved its events. */
 class PeriodClockTest {
@@ -82,15 +83,17 @@ class PeriodClockTest {
         assertThat(getCoverage().windowEndMs()).isLessThanOrEqualTo(period.getEndMs());
     }
 
-    @Test
-    void delayedFirstScheduleIsNoWrongClock() {
+    /** A restarted site keeps the period open for its grace, so only the longer delay has it close before the next schedule. */
+    @ParameterizedTest
+    @ValueSource(longs = {4000, 5500})
+    void delayedFirstScheduleIsNoWrongClock(long delayMs) {
         cluster.disconnect(site);
         closePeriod();
         // A link keeps its order, so the session's first plans are as late.
         long firstPlansUntilMs = cluster.getNowMs() + 500;
         cluster.extraDelayMs = (receiver, message) ->
                 message instanceof Resume || (message instanceof PlanUpdate && cluster.getNowMs() < firstPlansUntilMs)
-                        ? 4000
+                        ? delayMs
                         : 0;
         cluster.restart(site);
         for (int elapsedMs = 0; elapsedMs < 30_000; elapsedMs += 100) {
