@@ -54,17 +54,18 @@ It recounts every answer from the events, the watermarks and the gaps. Three of 
 
 | Seed | Cause | Change |
 |---|---|---|
-| 212 | A site still saved events after its retirement. The checker expected the answer to name it | The checker exempts a site that was retired before the interval |
-| 843 | Lost records had been dated ahead by a wrong clock | [A wider bound, and a known issue](retained-records.md#no-index-and-no-recovery). The checker allows that only for events that are dated over 2 s ahead |
-| 411 | At a low entry limit, each query changed the rankings' shares, and they stayed `resolving` beyond the deadline | None in the product: it is a known issue. After the faults, only runs with the default limit go on querying |
+| 212 | A site still saved events after its retirement. The checker expected the answer to name it | No node can know of those events. The checker exempts a site that was retired before the interval, unless the answer lists it |
+| 843 | Lost records had been dated ahead by a wrong clock | The checker excused that at first. It was [a bug](bugs/lost-records-dated-ahead.md) |
+| 411 | At a low entry limit, each query changed the rankings' shares, and they stayed `resolving` beyond the deadline | Such runs stopped querying after the faults, which hid the delay. They query again |
 
-A later sweep had no wrong count in 390 seeds with queries, and two other failures. Both seeds pass since the rankings have reserves, which
-changed the runs, so neither cause is known to be gone.
+A later sweep had no wrong count in 390 seeds with queries, and two other failures.
 
 - Seed 627: a ranking was at the entry limit while a query had a share. When the query ended, the ranking was `resolving`, and its delay was
   checked before the sites could follow a new plan.
-- Seed 1504: a period's answer was served without a copy at any site, just after an operator had reset the last retired site. A period closes
-  without copies while every site is retired, so the reset probably overtook that proposal.
+- Seed 1504: [a period closed without copies](bugs/period-closed-without-copies.md). Queries had no part in it.
+
+With the restored workload, 389 seeds with queries pass, 411 and 627 among them. The rankings have had reserves since those failed, which changed the
+runs. A query still takes a share of the limit, so that cause is not known to be gone.
 
 ## Backfill is not built
 

@@ -9,7 +9,6 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
-import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
@@ -74,13 +73,6 @@ final class QueryPhases {
         }
     }
 
-    /** Call when the deadlines begin. Under a low limit on entries they do not hold while queries keep changing the rankings' shares. */
-    void handleFaultsEnded() {
-        startsQueries = context.cluster.getCoordinators().stream()
-                .allMatch(node ->
-                        node.getSettings().maxTrackedEntries() == CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES);
-    }
-
     /** Checks the results that a replica has after an entry. */
     void checkResults(CoordinatorProtocol protocol) {
         for (RankingCatalog.Entry entry : protocol.getCatalog().listQueries()) {
@@ -123,7 +115,7 @@ final class QueryPhases {
         });
         cancelQueries(liveness);
         if (canProveQueries(liveness)) {
-            // A site knows the times of the records that it lacks to within 5 s.
+            // A site knows the times of the records that it lacks to within 1 s.
             long fromMs = getNowMs() + 6000;
             context.scheduler.runFor(9 * SECOND_US);
             checkLiveQuery(startQuery(fromMs, getNowMs()), liveness);

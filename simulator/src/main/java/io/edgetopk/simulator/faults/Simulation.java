@@ -132,7 +132,6 @@ public final class Simulation {
         injector.start();
         context.scheduler.runFor(context.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
-        context.queries.handleFaultsEnded();
         recoverFromFaults();
         context.periods.waitUntilClosed(liveness);
         liveness.checkFreshness(context.getRunningSites());
