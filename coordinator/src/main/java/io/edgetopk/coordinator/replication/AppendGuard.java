@@ -21,7 +21,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 
 /**
- * Restores three rules of Raft that a Ratis 3.3.1 follower can break. journal/ratis-guards.md has the analysis.
+ * Restores four rules of Raft that a Ratis 3.3.1 follower can break. journal/ratis-guards.md has the analysis.
  *
  * <ul>
  *   <li>An append's term check and its change of the log are atomic (RATIS-2644). Ratis releases its lock between them,
@@ -29,13 +29,16 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
  *       RatisConfiguration} keeps the append on the request's thread.
  *   <li>An acknowledged entry is synced (RATIS-2906). Ratis acknowledges early after a truncation.
  *   <li>A snapshot's installation drops no queued write (RATIS-2902), whose request would stay open and block elections.
+ *   <li>Every installed snapshot is loaded. Ratis overlooks one that it installs while it loads the previous one, and then
+ *       waits for entries that it has purged.
  * </ul>
  */
 final class AppendGuard implements ServerInterceptor {
-    /** Ratis has no notification of a flush. A wait is rare, and lasts one sync. */
-    private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** Ratis has no notification of a flush or a load. A wait is rare, and lasts one of them. */
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Lock requestLock = new ReentrantLock(true);
+    private final SnapshotLoadMonitor snapshotLoads = new SnapshotLoadMonitor();
     private final Supplier<RaftServer.Division> division;
     private final long flushTimeoutMs;
 
@@ -70,6 +73,9 @@ final class AppendGuard implements ServerInterceptor {
                         leaderTerm.set(append.getLeaderTerm());
                     } else if (request instanceof InstallSnapshotRequestProto snapshot) {
                         awaitFlush(division.get().getRaftLog().getNextIndex() - 1, snapshot.getLeaderTerm());
+                        while (snapshot.getSnapshotChunk().getDone() && snapshotLoads.isLoadPending(division.get())) {
+                            LockSupport.parkNanos(POLL_NANOS);
+                        }
                     }
                     super.onMessage(request);
                 });
@@ -107,7 +113,7 @@ final class AppendGuard implements ServerInterceptor {
                     || division.get().getInfo().getCurrentTerm() > term) {
                 return false;
             }
-            LockSupport.parkNanos(FLUSH_POLL_NANOS);
+            LockSupport.parkNanos(POLL_NANOS);
         }
         return true;
     }

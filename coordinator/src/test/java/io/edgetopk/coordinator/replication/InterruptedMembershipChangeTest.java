@@ -112,12 +112,12 @@ class InterruptedMembershipChangeTest {
         // Neither old member knows c, so none is elected. Raft alone would elect one of them and lose the write.
         group.healPartitions();
         waitUntil(() -> getReport(leader).fence() != null);
-        // A record covers only what the leader had synced. It sends an entry before that, so c can have a later one.
-        assertThat(getReport(leader).fence().lastEntry())
-                .isGreaterThanOrEqualTo(isRebooted ? getReport("c").lastEntry() : acknowledged);
-        // A fence that is derived from the report of c replaces that of the record.
-        waitUntil(() ->
-                getReport(leader).fence().lastEntry().equals(getReport("c").lastEntry()));
+        LogPosition fenced = getReport(leader).fence().lastEntry();
+        assertThat(fenced).isGreaterThanOrEqualTo(acknowledged);
+        // A record covers what the leader had synced, which can end before or after the uncommitted entries of c.
+        if (isRebooted) {
+            assertThat(fenced).isEqualTo(getReport("c").lastEntry());
+        }
         assertContinuously(() -> !getReport("a").isLeader() && !getReport("b").isLeader());
     }
 

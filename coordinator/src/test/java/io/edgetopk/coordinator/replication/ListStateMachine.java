@@ -18,6 +18,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile int formatVersion = 1;
     volatile boolean hasOldLog;
     volatile long barrierDurationMs;
+    volatile Runnable restoreListener = () -> {};
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
@@ -42,6 +43,7 @@ final class ListStateMachine implements ReplicatedStateMachine {
 
     @Override
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
+        restoreListener.run();
         values.clear();
         values.addAll(new String(snapshot, UTF_8).lines().toList());
         isRestored = true;

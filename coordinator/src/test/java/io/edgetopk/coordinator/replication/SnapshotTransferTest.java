@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,18 +26,11 @@ class SnapshotTransferTest {
             group.startGroup("a", "b", "c");
             String leader = group.awaitLeader();
             String follower = group.getOtherPeers(leader).get(0);
-            RaftNode leaderNode = group.getNode(leader);
             group.stopReplica(follower);
             for (int index = 0; index < CHUNK_COUNT; index++) {
                 group.writeValue(leader, index + "x".repeat(2 << 20));
             }
-            long lastChunkIndex = leaderNode.getLastEntry().index();
-            await().atMost(TestGroup.TIMEOUT).until(() -> {
-                group.writeValue(leader, UUID.randomUUID().toString());
-                return leaderNode.getSnapshotIndex() > lastChunkIndex;
-            });
-            var segments = new LogSegments(leaderNode.getDivision());
-            segments.deleteSegments(lastChunkIndex);
+            purgeLog(group, leader);
 
             group.blockSnapshots(follower);
             group.startReplica(follower);
@@ -45,5 +41,57 @@ class SnapshotTransferTest {
                     .isEqualTo(group.readValues(leader).size());
             assertThat(group.getStateMachine(follower).isRestored).isTrue();
         }
+    }
+
+    @Test
+    void followerLoadsASnapshotThatArrivesWhileItLoadsThePreviousOne(@TempDir Path directory) throws Exception {
+        var loadStarted = new CompletableFuture<Boolean>();
+        var loadMayEnd = new CompletableFuture<Boolean>();
+        try (var group = new TestGroup(directory)) {
+            group.setElectionTimeoutMs(3_000);
+            group.setSnapshotThresholdBytes(1);
+            group.startGroup("a", "b", "c");
+            String leader = group.awaitLeader();
+            String follower = group.getOtherPeers(leader).get(0);
+            group.stopReplica(follower);
+            group.writeValue(leader, "first missed");
+            purgeLog(group, leader);
+            group.blockSnapshots(follower);
+            group.startReplica(follower);
+            group.getStateMachine(follower).restoreListener = () -> {
+                loadStarted.complete(true);
+                loadMayEnd.join();
+            };
+            try {
+                group.healPartitions();
+                await().atMost(TestGroup.TIMEOUT).until(loadStarted::isDone);
+                List<Path> firstSnapshots = group.findSnapshots(follower);
+                group.blockAppends(follower);
+                group.writeValue(leader, "second missed");
+                purgeLog(group, leader);
+                group.healPartitions();
+                await().atMost(TestGroup.TIMEOUT)
+                        .ignoreExceptions()
+                        .during(Duration.ofSeconds(1))
+                        .until(() -> group.getNode(leader).isSendingSnapshotTo(follower)
+                                || !group.findSnapshots(follower).equals(firstSnapshots));
+            } finally {
+                loadMayEnd.complete(true);
+            }
+
+            assertThat(group.readValues(follower)).isEqualTo(group.readValues(leader));
+        }
+    }
+
+    /** Deletes the entries that the leader has now, so that a follower without them needs a snapshot. */
+    private static void purgeLog(TestGroup group, String leader) throws Exception {
+        RaftNode node = group.getNode(leader);
+        var segments = new LogSegments(node.getDivision());
+        long lastIndex = segments.closeOpenSegment();
+        await().atMost(TestGroup.TIMEOUT).until(() -> {
+            group.writeValue(leader, UUID.randomUUID().toString());
+            return node.getSnapshotIndex() > lastIndex;
+        });
+        segments.deleteSegments(lastIndex);
     }
 }
