@@ -28,4 +28,4 @@ nearly tied. Whether locators, which have no lower bound, make it more frequent 
 | `PeriodClockTest.delayedFirstScheduleIsNoWrongClock` | **Weaker.** It passed with an `AGREEMENT_TIMEOUT_MS` of 0. A site now reports as soon as it resumes, so its schedule was corrected before the restarted site's grace had ended. A second delay, of 5.5 s, catches that again |
 | `WanBenchmarkTest`, with four lost sites instead of one | As strict: with its bug restored, a site has 2.68 messages a second against a limit of 1.5 |
 | `period-grace` in `checks/promises` | Stricter for a restarted site. No planted error covers its upper limit |
-| `InterruptedMembershipChangeTest`, a fence below the added replica's last entry | The test was wrong, by the code; the failure was not reproduced. A leader sends an entry before it has synced it, and its record covers only synced entries, which suffices because it counts itself only for those. The test now requires the acknowledged write at once, and the last entry after the fence's renewal |
+| `InterruptedMembershipChangeTest`, a fence below the added replica's last entry | The test was wrong, by the code; the failure was not reproduced. A leader sends an entry before it has synced it, and its record covers only synced entries, which suffices because it counts itself only for those. The test now requires the acknowledged write, and after a reboot the last entry. Waiting for that entry without a reboot was wrong too, and timed out |

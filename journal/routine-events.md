@@ -5,3 +5,31 @@
 The starts in one round, the copies of reports and the links' redundancy were designed in the simulator, where every routine event is within or near 2 s.
 Does that hold with 400 real sites, whose JVMs are cold and whose slowest link decides? One machine runs about 30, and there the slowest of 400 never shows.
 The first run has 15,000 events/s a site, since the protocol's steps do not depend on the rate, and 200,000 take four times the machines.
+
+## The first run: it does not hold
+
+400 sites on 20 machines of 8 cores, three replicas of 8, round trips of 80, 180 and 300 ms with 1% loss, and 5.12 Mbit/s for each machine. Seed 9201. It has `default` and an
+hourly ranking, and five more from second 55. [The manual](../docs/performance.md#routine-events) has the delays. The host took up to 45% of a site machine's CPU time in
+some 10 s, and that machine's sites then acknowledged late. The sites' machines were otherwise 40% busy.
+
+- **No event is within 2 s.** Only the steady phase with two rankings is, at 1.74 s. The simulator had predicted 1.8 to 2.5 s for the first events, which took 6.1 s, against
+  6.55 s in 0.4.0 at 200,000 events/s. The hourly ranking was at `link_limit`: sparse counts send nearly every key, which the simulator shows only at 5,000 events/s.
+- **Some rows are worse than those of 0.4.0,** whose run had 3.1 s for the other rankings at a creation, 11.9 s for the new ones and 2.8 to 3.6 s for a failover. Its rankings
+  were older and it had no hourly one, so the runs do not prove a regression, and do not exclude one. The two versions have not run side by side.
+- **The sixth fault ended all answers,** by [a bug](bugs/snapshot-during-a-load.md). Four more faults and the flash crowd were not measured.
+- One of the five creations got 504. The ranking was created.
+- The report gives 21.7 s for the closing. `errors` had not proved that phase's last events when the 40 sites were cut off, so the table below ends the phase 3.5 s earlier.
+
+The longest delay at the median site and at the last, in seconds:
+
+| Seconds | `default` | `hourly` | `hot` | `hour` | `heavy` | `clients` | `errors` |
+|---|---|---|---|---|---|---|---|
+| 53.5 to 75: the creation | 1.90, 2.73 | 5.13, 5.89 | 7.99, 8.04 | 11.49, 11.54 | 10.52, 10.57 | 6.75, 6.80 | 9.26, 15.33 |
+| 75 to 93.5 | 1.91, 2.14 | 1.91, 2.14 | 1.96, 2.42 | 1.96, 2.57 | 2.71, 3.16 | 1.91, 2.14 | 4.18, 4.33 |
+| 93.5 to 110: the closing | 1.95, 2.22 | 2.14, 2.28 | 1.95, 2.24 | 1.97, 2.23 | 1.97, 2.23 | 1.95, 2.23 | 3.22, 3.40 |
+| 145 to 153.5: after the return | 2.72, 2.88 | 2.73, 2.89 | 2.72, 2.88 | 2.72, 2.88 | 2.71, 2.87 | 2.72, 2.88 | 2.72, 2.88 |
+| 153.5 to 180: 5% loss at 40 sites | 2.99, 3.37 | 2.98, 3.38 | 3.10, 3.62 | 3.10, 3.62 | 4.62, 4.77 | 3.10, 3.63 | 3.05, 3.42 |
+
+The first row includes events from 1.5 s before the creation. In the last two, every ranking and the median site are equally late. So the cause is common to all: one site that holds
+up every proof, the leader, or the host's stolen time, which peaked then. The run took no profile that separates these. The 25 s of loss are also shorter than the 100 s after which a link sends
+its reports twice.
