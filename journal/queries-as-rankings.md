@@ -64,8 +64,9 @@ A later sweep had no wrong count in 390 seeds with queries, and two other failur
   checked before the sites could follow a new plan.
 - Seed 1504: [a period closed without copies](bugs/period-closed-without-copies.md). Queries had no part in it.
 
-With the restored workload, 389 seeds with queries pass, 411 and 627 among them. The rankings have had reserves since those failed, which changed the
-runs. A query still takes a share of the limit, so that cause is not known to be gone.
+With the restored workload, 389 seeds with queries pass, 411 and 627 among them. That is only because the runs have changed. At `40d428f4`,
+`--seed 125 --faults WALL_CLOCK_STEP,SITE_CRASH,RETIRE_COMMAND,RESET_COMMAND` fails like 627, and passes with the reduced workload: a ranking that
+fits the limit is `state_limit` while a query has a share, and late for seconds. The fix is a share that queries do not take from the rankings.
 
 ## Backfill is not built
 
