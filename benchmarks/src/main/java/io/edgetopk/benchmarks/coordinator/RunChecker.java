@@ -5,6 +5,7 @@ import io.edgetopk.benchmarks.coordinator.AnswerRecorder.ReceivedAnswer;
 import io.edgetopk.benchmarks.coordinator.CutRecorder.SealedCut;
 import io.edgetopk.benchmarks.wan.AnswerChecker;
 import io.edgetopk.benchmarks.wan.DelayRecorder;
+import io.edgetopk.benchmarks.wan.traffic.SiteTraffic;
 import io.edgetopk.benchmarks.wan.traffic.Traffic;
 import io.edgetopk.benchmarks.wan.traffic.TrafficSpec;
 import io.edgetopk.client.api.Json;
@@ -122,7 +123,12 @@ final class RunChecker {
             cutsByThread.parallelStream().forEach(cuts -> {
                 while (!cuts.isEmpty() && cuts.getFirst().epochMs() < limitEpochMs) {
                     SealedCut cut = cuts.removeFirst();
-                    traffic.getSites().get(cut.site()).sealCut(cut.rankingName(), cut.windowStartMs(), cut.epochMs());
+                    SiteTraffic site = traffic.getSites().get(cut.site());
+                    if (cut.rankingName().equals(TrafficSpec.CutListener.NO_RANKING)) {
+                        site.pollWatermark(cut.epochMs());
+                    } else {
+                        site.sealCut(cut.rankingName(), cut.windowStartMs(), cut.epochMs());
+                    }
                 }
             });
         }

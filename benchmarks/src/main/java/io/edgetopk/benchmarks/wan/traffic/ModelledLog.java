@@ -77,10 +77,7 @@ public final class ModelledLog implements SiteLog {
 
     @Override
     public long getWatermark() {
-        if (events.getWatermark() == 0) {
-            events.advanceTo(clockEpochMs.getAsLong()); // The site polls for its first record.
-        }
-        return events.getWatermark();
+        return events.pollWatermark(clockEpochMs.getAsLong());
     }
 
     @Override
