@@ -9,8 +9,8 @@ The first run has 15,000 events/s a site, since the protocol's steps do not depe
 ## The first run: it does not hold
 
 400 sites on 20 machines of 8 cores, three replicas of 8, round trips of 80, 180 and 300 ms with 1% loss, and 5.12 Mbit/s for each machine. Seed 9201. It has `default` and an
-hourly ranking, and five more from second 55. [The manual](../docs/performance.md#routine-events) has the delays. The host took up to 45% of a site machine's CPU time in
-some 10 s, and that machine's sites then acknowledged late. The sites' machines were otherwise 40% busy.
+hourly ranking, and five more from second 55. [The manual](../docs/performance.md#routine-events) has the delays. In every 10 s the host took 11 to 50% of the CPU time of the
+worst site machine, and one slow site delays every proof. So these are upper bounds. The median machine was 38% busy.
 
 - **No event is within 2 s.** Only the steady phase with two rankings is, at 1.74 s. The simulator had predicted 1.8 to 2.5 s for the first events, which took 6.1 s, against
   6.55 s in 0.4.0 at 200,000 events/s. The hourly ranking was at `link_limit`: sparse counts send nearly every key, which the simulator shows only at 5,000 events/s.
@@ -31,5 +31,5 @@ The longest delay at the median site and at the last, in seconds:
 | 153.5 to 180: 5% loss at 40 sites | 2.99, 3.37 | 2.98, 3.38 | 3.10, 3.62 | 3.10, 3.62 | 4.62, 4.77 | 3.10, 3.63 | 3.05, 3.42 |
 
 The first row includes events from 1.5 s before the creation. In the last two, every ranking and the median site are equally late. So the cause is common to all: one site that holds
-up every proof, the leader, or the host's stolen time, which peaked then. The run took no profile that separates these. The 25 s of loss are also shorter than the 100 s after which a link sends
+up every proof, the leader, or the host's stolen time, which was up to 44% then. The run took no profile that separates these. The 25 s of loss are also shorter than the 100 s after which a link sends
 its reports twice.
