@@ -12,6 +12,8 @@ The first run has 15,000 events/s a site, since the protocol's steps do not depe
 hourly ranking, and five more from second 55. [The manual](../docs/performance.md#routine-events) has the delays. In every 10 s the host took 11 to 50% of the CPU time of the
 worst site machine, and one slow site delays every proof. So these are upper bounds. The median machine was 38% busy.
 
+The recount of 2.4 billion events checked 8,425 versions, and none was wrong. The check fails all the same, because no answer has the events after the sixth fault.
+
 - **No event is within 2 s.** Only the steady phase with two rankings is, at 1.74 s. The simulator had predicted 1.8 to 2.5 s for the first events, which took 6.1 s, against
   6.55 s in 0.4.0 at 200,000 events/s. The hourly ranking was at `link_limit`: sparse counts send nearly every key, which the simulator shows only at 5,000 events/s.
 - **Some rows are worse than those of 0.4.0,** whose run had 3.1 s for the other rankings at a creation, 11.9 s for the new ones and 2.8 to 3.6 s for a failover. Its rankings

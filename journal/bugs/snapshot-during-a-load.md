@@ -9,7 +9,7 @@ heartbeats prevented another election, and no replica served an answer in the tw
 never loaded, but the log is purged up to it. The replica then waits for an entry that no longer exists. A cold JVM loads for a second or more, and a leader
 under load takes a snapshot and purges its log every few seconds.
 
-The test reproduces that race. That it was the run's cause is inferred: the run has no thread dump, and Ratis logs the wait only at debug level. Eight repetitions
+The test reproduces that race: without the fix, Ratis's thread spins on the missing entry. That it was the run's cause is inferred: the run has no thread dump, and Ratis logs the wait only at debug level. Eight repetitions
 of the fault on modelled sites did not reproduce it. The wrong guesses were a deadlock of the recycled rows, the warm-up, and the fence's renewal.
 
 **Fix.** `AppendGuard` holds a snapshot's last chunk until the previous snapshot is loaded.
