@@ -56,7 +56,10 @@ final class SimulationTest {
     @Tag("system")
     void everyPromiseHoldsInManySeedsThatCombineTheFeatures() {
         int seedCount = 1590;
-        String output = checkSeeds(11, seedCount, List.of(KnownIdleMessagesTest.LOCATOR_PAUSE_FAILURE));
+        String output = checkSeeds(
+                11,
+                seedCount,
+                List.of(KnownIdleMessagesTest.LOCATOR_PAUSE_FAILURE, KnownLateAnswersTest.LATE_WINDOW_FAILURE));
         for (Feature feature : Feature.values()) {
             Matcher count = Pattern.compile("\\b" + feature + "=(\\d+)").matcher(output);
             assertThat(count.find()).as(output).isTrue();
