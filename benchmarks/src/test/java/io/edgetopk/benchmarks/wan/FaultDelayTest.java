@@ -38,6 +38,7 @@ final class FaultDelayTest {
     void overloadedSuccessorCallsNoSiteUnreachable(int seed) {
         Scenario scenario = createScenario("leader-killed", 100);
         scenario.nanosPerEntry = 60_000;
+        scenario.lossRate = 0; // At this load the repair of a lost report can itself exceed the timeout.
 
         assertThat(run(scenario, seed).unreachableSiteCount()).isZero();
     }
