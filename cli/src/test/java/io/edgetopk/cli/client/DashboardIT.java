@@ -163,7 +163,7 @@ class DashboardIT extends BrowserTestBase {
             tab.waitForTexts("#status, #ranking td.count", "live", "160", "40");
             tab.clickElement(KEYS + " a");
             tab.waitForSubstrings("#breakdown-summary", "does not have scope=query");
-            tab.clickElement("#breakdown-token");
+            tab.pressKeys("#breakdown-token", ENTER); // The panel is still loading, and can move under a pointer.
             tab.waitForSubstrings("#token-message", "query token");
             tab.pressKeys("#token", "query-" + TOKEN + ENTER);
             tab.waitForSubstrings("#breakdown-summary", "Choose a field");
