@@ -102,14 +102,15 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
   }
   const period = `the period from ${formatTime(answer.period_start ?? "")} to ${formatTime(answer.period_end ?? "")}`;
   const warnings = storedStatus === "live" ? [describeResets(answer)] : [`${title}.`, ...sentences];
+  const countedFrom = answer.counted_from ?? createdAt;
   if (answer.final) {
     return {
       status: "final",
       title: `Final answer of ${period}`,
       sentences: [
         "Its counts are exact, and will not change.",
-        createdAt && createdAt > (answer.period_start ?? "")
-          ? `They start at the ranking's creation, ${formatTime(createdAt)}.`
+        countedFrom && countedFrom > (answer.period_start ?? "")
+          ? `They start at the ranking's ${answer.counted_from ? "backfill" : "creation"}, ${formatTime(countedFrom)}.`
           : "",
         ...warnings,
       ],

@@ -99,10 +99,10 @@ export function getResetSiteIds(answer) {
  * Returns the time from which every site counts, or "" if the answer covers all events.
  * @param {Answer} answer
  */
-export function getStartTime({ created_at: createdAt, sites, site_summary: summary }) {
+export function getStartTime({ created_at: createdAt, counted_from: countedFrom, sites, site_summary: summary }) {
   const starts = (summary ? [summary] : sites).map((part) => part.window_start ?? "");
   // The API's times have one format, so they sort as text.
-  return starts.reduce((a, b) => (a > b ? a : b), createdAt ?? "");
+  return starts.reduce((a, b) => (a > b ? a : b), countedFrom ?? createdAt ?? "");
 }
 
 /** @param {Definition | undefined} definition */

@@ -18,7 +18,7 @@ const HEADER =
 export function downloadCsv(name, unit, answer, isDisconnected) {
   // The API's times have one format, so they sort as text.
   const endTime = answer.period_end && answer.period_end < answer.as_of ? answer.period_end : answer.as_of;
-  const periodStart = answer.period_start && [answer.period_start, answer.created_at ?? ""].sort()[1];
+  const periodStart = answer.period_start && [answer.period_start, answer.counted_from ?? answer.created_at ?? ""].sort()[1];
   const common = [
     answer.version,
     name,

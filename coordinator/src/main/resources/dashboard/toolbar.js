@@ -118,10 +118,11 @@ function renderStepButton(id, direction, view, answer) {
  * @param {RankingSummary} summary
  * @param {View} view
  */
-function describeRanking({ definition, created_at: createdAt, skipped, too_old: tooOld }, view) {
+function describeRanking({ definition, created_at: createdAt, backfill, skipped, too_old: tooOld }, view) {
   return [
     `${formatDefinition(definition)}.`,
-    createdAt ? ` Counted since ${formatTime(createdAt)}.` : "",
+    createdAt ? ` Counted since ${formatTime(backfill?.counted_from ?? createdAt)}.` : "",
+    backfill?.running_sites ? ` The backfill is at ${Math.floor(100 * backfill.progress)}%.` : "",
     hasCalendarWindow(definition) && isLiveView(view)
       ? ` This ${definition.window} is still open, so its answer is not final.`
       : "",

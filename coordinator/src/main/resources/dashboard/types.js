@@ -24,6 +24,7 @@
  * @typedef {object} RankingSummary
  * @property {string} name
  * @property {string} [created_at]
+ * @property {{counted_from: string, progress: number, running_sites: number}} [backfill]
  * @property {Definition} definition
  * @property {BlockedReason} [blocked_reason] of the complete ranking
  * @property {number} counted
@@ -84,6 +85,7 @@
  * @property {"all" | "reachable" | "prefix"} [scope] absent means "all"
  * @property {string} as_of
  * @property {string} [created_at] absent if release 0.2 created the ranking
+ * @property {string} [counted_from] absent if the ranking counts from its creation
  * @property {bigint} [total]
  * @property {RateBounds} [event_rate]
  * @property {string[]} blocked_by

@@ -21,6 +21,7 @@ final class SiteWriter {
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private long nextRetentionMs;
+private boolean hasAppendedStep;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
@@ -61,9 +62,9 @@ final class SiteWriter {
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
-            if (committer.canAppend() && queue.appendGroup(store, driver::getEventTimeMs)) {
-                committer.commitGroup();
-            }
+            if (committer.canAppend() && appendGroup()) {
+committer.commitGroup();
+}
             boolean hasCapacity = store.hasCapacity();
             if (getNowMs() >= nextMaintenanceMs || !hasCapacity) {
                 maintainStore();
@@ -74,6 +75,9 @@ final class SiteWriter {
             } else if (queue.isEmpty() || !committer.canAppend()) {
                 long nowMs = getNowMs();
                 long deadlineMs = Math.min(driver.getNextDeadlineMs(nowMs), committer.getNextDeadlineMs());
+if (store.isBackfilling() && committer.canAppend()) {
+deadlineMs = Math.min(deadlineMs, nowMs + (hasAppendedStep ? 0 : CAPACITY_POLL_INTERVAL_MS));
+}
                 wakeup.awaitSignal(Math.min(nextMaintenanceMs, deadlineMs) - nowMs);
             }
         }
@@ -90,7 +94,14 @@ final class SiteWriter {
         return statistics;
     }
 
-    private void requestConfirmation(Runnable listener) {
+    /** Returns true if the group needs a commit. No two steps of a backfill follow each other while a batch waits. */
+private boolean appendGroup() {
+boolean isBatchNext = hasAppendedStep && !queue.isEmpty();
+hasAppendedStep = !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> {});
+return hasAppendedStep || queue.appendGroup(store, driver::getEventTimeMs);
+}
+
+private void requestConfirmation(Runnable listener) {
         wakeup.sendSignal(); // The committer may have another request.
         driver.requestConfirmation(() -> {
             listener.run();

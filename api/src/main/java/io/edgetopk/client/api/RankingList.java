@@ -14,6 +14,7 @@ public record RankingList(List<Ranking> rankings) {
      * @param tooOld the events that were older than the window when they arrived
      * @param scope that of the current view
      * @param createdAt null if release 0.2 or 0.1 created the ranking
+     * @param backfill null if the ranking counts from its creation
      */
     public record Ranking(
             String name,
@@ -25,5 +26,14 @@ public record RankingList(List<Ranking> rankings) {
             long skipped,
             long tooOld,
             TopK.@Nullable Scope scope,
-            @Nullable Instant createdAt) {}
+            @Nullable Instant createdAt, @Nullable Backfill backfill) {}
+
+/**
+* How far the sites have filled a ranking from their retained records.
+*
+* @param countedFrom see {@link TopK}
+* @param progress from 0 to 1, which it is once no site is running
+* @param incompleteSites those that lack a part of the interval, and are unreachable or have not retained it
+*/
+public record Backfill(Instant countedFrom, double progress, int runningSites, int incompleteSites) {}
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param sites the labels that a site must all have to be ranked
  * @param grace how long after the end of a calendar period its events still count in its final answer
  * @param ttl how long after its creation the ranking is deleted, or {@code none}
+ * @param backfill how far before its creation it counts from the retained records, or {@code none}. By default a window starts full.
  */
 public record RankingSpec(
         @Nullable List<String> key,
@@ -29,7 +30,7 @@ public record RankingSpec(
         @Nullable Boolean exactCounts,
         @Nullable Map<String, String> sites,
         @Nullable String grace,
-        @Nullable String ttl) {
+        @Nullable String ttl, @Nullable String backfill) {
     /** Creates a definition with only the fields of release 0.4. */
     public RankingSpec(
             @Nullable List<String> key,
@@ -43,7 +44,7 @@ public record RankingSpec(
             @Nullable Boolean exactCounts,
             @Nullable Map<String, String> sites,
             @Nullable String grace) {
-        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, sites, grace, null);
+        this(key, separator, where, weight, window, step, timeZone, k, exactCounts, sites, grace, null, null);
     }
 
     /** Creates a definition with only the fields of release 0.2. */

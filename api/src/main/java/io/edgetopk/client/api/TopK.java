@@ -20,11 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param scope null, except in the current view and in history
  * @param total the sum of all keys' counts over the same events; null in an answer that release 0.2 proved, and while
  *     the ranking is blocked by its total or by a merge conflict
- * @param createdAt the time from which the ranking counts; null if release 0.2 or 0.1 created it
+ * @param createdAt null if release 0.2 or 0.1 created the ranking
  * @param eventRate the records per second at the fresh sites; null unless rates were requested and it is known
  * @param siteCount all sites of the ranking, with the excluded ones; null unless a summary was requested
  * @param siteSummary null unless it was requested. Then {@code sites} has only those with a {@link SiteCondition}, an excluded one
  *     with watermark 0, and {@code blockedBy} and {@code excludedSites} name none that the summary omits.
+ * @param countedFrom every event from this time on is counted, unless its site has a {@code gapFirst}; null if that is {@code createdAt}
  */
 public record TopK(
         long version,
@@ -41,7 +42,7 @@ public record TopK(
         @Nullable Instant createdAt,
         @Nullable Rate eventRate,
         @Nullable Integer siteCount,
-        @Nullable SiteSummary siteSummary) {
+        @Nullable SiteSummary siteSummary, @Nullable Instant countedFrom) {
     public TopK {
         blockedBy = List.copyOf(blockedBy);
         ranking = List.copyOf(ranking);
@@ -49,7 +50,7 @@ public record TopK(
         excludedSites = excludedSites == null ? List.of() : List.copyOf(excludedSites);
     }
 
-    /** Creates an answer that lists all of its sites. */
+    /** Creates an answer that lists all of its sites, of a ranking without a backfill. */
     public TopK(
             long version,
             int k,
@@ -76,10 +77,7 @@ public record TopK(
                 excludedSites,
                 scope,
                 total,
-                createdAt,
-                eventRate,
-                null,
-                null);
+                createdAt, eventRate, null, null, null);
     }
 
     /** Creates an answer with only the fields of release 0.2. */
@@ -156,11 +154,13 @@ public record TopK(
                 excludedSites,
                 scope,
                 total,
-                createdAt,
-                newEventRate,
-                siteCount,
-                siteSummary);
-    }
+                createdAt, newEventRate, siteCount, siteSummary, countedFrom);
+}
+
+/** Returns the time from which the ranking counts: {@link #countedFrom}, or else {@link #createdAt}. */
+public @Nullable Instant findStartTime() {
+return countedFrom == null ? createdAt : countedFrom;
+}
 
     /** Returns {@code ranking} with each lower bound raised to that of the next rank, which is one too. */
     public static List<Entry> raiseLowerBounds(List<Entry> ranking) {
@@ -254,8 +254,8 @@ public record TopK(
      * @param laggingSenders the {@code ship --follow} processes that have stopped, or are more than 10 s behind
      * @param lostBefore events that the site saved before this time may be missing, because an operator has reset it; null
      *     if the answer covers no such time
-     * @param gapFirst the site was unreachable when the ranking was created, so its uncounted events from this position to before {@code
-     *     first} may be later than the creation; otherwise null
+     * @param gapFirst the site's uncounted events from this position to before {@code first} may belong to the ranking, because it was
+     *     unreachable at the creation, or its backfill is running or has found a gap; otherwise null
      */
     public record Site(
             String id,

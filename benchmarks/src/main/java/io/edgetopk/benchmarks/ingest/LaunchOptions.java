@@ -31,7 +31,7 @@ final class LaunchOptions extends ClusterOptions {
             new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault())
                     .put(
                             "/v1/admin/records",
-                            new RecordRetention(null, retainedFields, "1GiB", null),
+                            new RecordRetention(null, retainedFields, "4GiB", null),
                             Admin.Result.class);
         }
         return site;

@@ -1,5 +1,7 @@
 package io.edgetopk.benchmarks.ingest;
 
+import io.edgetopk.client.api.RankingList;
+import io.edgetopk.client.AdminClient;
 import io.edgetopk.benchmarks.ProcessUsage;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
@@ -72,6 +74,12 @@ public final class SiteBenchmark implements Callable<Integer> {
             description = "Lines posted first, as fast as the site takes them.")
     private long preloadCount;
 
+@Option(names = "--preload-rate", defaultValue = "0", description = "Limit those lines a second, so that the site can retain all of them.")
+private int preloadLinesPerSecond;
+
+@Option(names = "--backfill", description = "With --retain: create a window of 1 hour after the first interval, and time its backfill.")
+private boolean timesBackfill;
+
     @Option(names = "--idle", defaultValue = "0", description = "Seconds without traffic before the measurement.")
     private int idleSeconds;
 
@@ -112,7 +120,7 @@ public final class SiteBenchmark implements Callable<Integer> {
             System.out.println("site pid " + site.getUsage().pid() + "\n");
             var load = new RecordLoad(site.getSiteUrl(), workload, hosts);
             load.warmUp();
-            load.sendEvents(preloadCount, 0, System.nanoTime());
+            load.sendEvents(preloadCount, preloadLinesPerSecond, System.nanoTime());
             Thread.sleep(TimeUnit.SECONDS.toMillis(idleSeconds));
             measureIntervals(site, load);
             for (int restart = 0; restart < restartCount; restart++) {
@@ -143,11 +151,16 @@ public final class SiteBenchmark implements Callable<Integer> {
         });
         new Thread(sender).start();
         var allMicros = new Histogram(3);
+FutureTask<String> backfill = null;
         ProcessUsage usage = site.getUsage();
         for (int row = 1, pollCount = 0; row <= rowCount; row++) {
             double startCpuSeconds = usage.getCpuSeconds();
             long startDiskBytes = usage.getDiskWrittenBytes();
             double delaySeconds = 0;
+if (timesBackfill && row == 2) {
+backfill = new FutureTask<>(() -> measureBackfill(site));
+new Thread(backfill).start();
+}
             while (!sender.isDone() && (row == rowCount || getSecondsSince(startNanos) < (double) row * rowSeconds)) {
                 TopK answer = readers.get(pollCount++ % readers.size()).getTopK();
                 double answeredSeconds = (double) (answer.sites().get(0).watermark() - firstPosition) / linesPerSecond;
@@ -169,7 +182,26 @@ public final class SiteBenchmark implements Callable<Integer> {
         }
         sender.get();
         System.out.println("| all | | " + formatLatency(allMicros) + " | | | | |\n");
-    }
+if (backfill != null) {
+System.out.println(backfill.get());
+rankings.add(RecordRanking.BACKFILLED);
+}
+}
+
+private static String measureBackfill(SiteProcess site) throws IOException, InterruptedException, ExecutionException {
+var admin = new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
+var reader = new TopKReader(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault(), RecordRanking.BACKFILLED.name());
+long startNanos = System.nanoTime();
+long positionCount = new TopKReader(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault()).getTopK().sites().get(0).watermark();
+RecordRanking.createAll(List.of(RecordRanking.BACKFILLED), site);
+while (reader.getTopK().sites().get(0).first() > 1 || reader.getTopK().sites().get(0).watermark() == 0) {
+if (admin.get("/v1/rankings", RankingList.class).rankings().stream().anyMatch(ranking -> ranking.backfill() != null && ranking.backfill().incompleteSites() > 0)) {
+throw new IOException("the backfill has a gap, because the site has not retained every line: lower --preload-rate");
+}
+Thread.sleep(POLL_INTERVAL_MS);
+}
+return String.format(Locale.ROOT, "The backfill of %,d lines was published after %.1f s.", positionCount, getSecondsSince(startNanos));
+}
 
     private static double getSecondsSince(long startNanos) {
         return (double) (System.nanoTime() - startNanos) * 1e-9;

@@ -31,8 +31,8 @@ public final class RankingCsv {
     /** The status of a period's final answer is {@code final}. Any other ends where its events end. */
     public static List<String> formatRows(String rankingName, String unit, PeriodAnswer period) {
         TopK answer = period.answer();
-        Instant createdAt = answer.createdAt();
-        Instant start = createdAt != null && createdAt.isAfter(period.periodStart()) ? createdAt : period.periodStart();
+        Instant countedFrom = answer.findStartTime();
+        Instant start = countedFrom != null && countedFrom.isAfter(period.periodStart()) ? countedFrom : period.periodStart();
         Instant end = answer.asOf().isBefore(period.periodEnd()) ? answer.asOf() : period.periodEnd();
         TopK.Scope scope = Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL);
         return formatRows(

@@ -143,9 +143,9 @@ public final class RankingText {
         return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS);
     }
 
-    /** Returns the time from which every site's events count: the creation, or the latest start of a window. */
+    /** Returns the time from which every site's events count: the ranking's start, or the latest start of a window. */
     static Optional<Instant> findPeriodStart(TopK answer) {
-        return Stream.of(answer.createdAt(), answer.sumSites().windowStart())
+        return Stream.of(answer.findStartTime(), answer.sumSites().windowStart())
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder());
     }

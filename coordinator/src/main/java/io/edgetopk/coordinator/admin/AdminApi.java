@@ -1,5 +1,7 @@
 package io.edgetopk.coordinator.admin;
 
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import static io.edgetopk.coordinator.http.RequestBodies.createBadRequest;
 import static io.edgetopk.coordinator.http.RequestBodies.parseBody;
 import static io.edgetopk.coordinator.http.RequestBodies.parseFields;
@@ -148,13 +150,11 @@ public final class AdminApi {
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
-                .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)
-                        .thenCompose(ignored -> awaitAdoption(name, onAdopted))
+                .thenCompose(committed -> awaitBarrierAfterCommand(replica::awaitBarrier) .thenCompose(ignored -> awaitAdoption(name, onAdopted))
                         .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
                         .thenApply(ignored -> hasNoSite(name, requested)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
-                                        + requested.siteLabels() + " yet")
-                                : response));
+                                        + requested.siteLabels() + " yet") : createResponse("defined ranking " + name + describeBackfill(name))));
     }
 
     /** The state machine resolves the omitted settings, so a concurrent change is kept. */
@@ -172,7 +172,12 @@ public final class AdminApi {
         return HttpFailures.mapUnavailable(Futures.retryOnFailure(barrier, BARRIER_TIMEOUT_MS), 504, "outcome_unknown");
     }
 
-    private boolean hasNoSite(String name, RankingDefinition definition) {
+    private String describeBackfill(String name) {
+return Optional.ofNullable(appliedState.get().rankings().get(name)).map(ranking -> ranking.view().backfill())
+.map(backfill -> ", which counts the retained records from " + Instant.ofEpochMilli(backfill.countedFromMs()).truncatedTo(ChronoUnit.SECONDS) + " on").orElse("");
+}
+
+private boolean hasNoSite(String name, RankingDefinition definition) {
         return !definition.siteLabels().isEmpty()
                 && appliedState
                         .get()

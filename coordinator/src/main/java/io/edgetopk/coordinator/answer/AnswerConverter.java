@@ -20,15 +20,15 @@ public final class AnswerConverter {
 
     /** Converts an answer without the creation time of its ranking. */
     public static TopK convertAnswer(Answer answer) {
-        return convertAnswer(answer, RankingCatalog.UNKNOWN_TIME);
+        return convertAnswer(answer, RankingCatalog.UNKNOWN_TIME, RankingCatalog.UNKNOWN_TIME);
     }
 
-    public static TopK convertAnswer(Answer answer, long createdAtMs) {
-        return convertAnswer(answer, answer.sites(), createdAtMs);
+    public static TopK convertAnswer(Answer answer, long createdAtMs, long countedFromMs) {
+return convertAnswer(answer, answer.sites(), createdAtMs, countedFromMs);
     }
 
     /** Returns the form with {@code sites=summary}. It creates no object for a site that is fresh and has no flag. */
-    public static TopK summarizeAnswer(Answer answer, long createdAtMs) {
+    public static TopK summarizeAnswer(Answer answer, long createdAtMs, long countedFromMs) {
         AnswerSites sites = answer.sites();
         long windowStartMs = Coverage.NO_WINDOW;
         long maxFirst = 1;
@@ -37,7 +37,7 @@ public final class AnswerConverter {
             maxFirst = Math.max(maxFirst, sites.getFirst(index));
         }
         return SiteSummarizer.summarize(
-                convertAnswer(answer, sites.listStaleOrFlaggedSites(), createdAtMs),
+                convertAnswer(answer, sites.listStaleOrFlaggedSites(), createdAtMs, countedFromMs),
                 sites.getExcludedSites().stream()
                         .map(AnswerConverter::convertSite)
                         .toList(),
@@ -45,7 +45,7 @@ public final class AnswerConverter {
                 new SiteSummary(sites.sumWatermarks(), convertWindowStart(windowStartMs), maxFirst, Map.of(), 0));
     }
 
-    private static TopK convertAnswer(Answer answer, List<Answer.Site> sites, long createdAtMs) {
+    private static TopK convertAnswer(Answer answer, List<Answer.Site> sites, long createdAtMs, long countedFromMs) {
         Answer.Scope scope = answer.scope();
         Answer.BlockedReason blockedReason = answer.blockedReason();
         return new TopK(
@@ -60,8 +60,7 @@ public final class AnswerConverter {
                 answer.excludedSites(),
                 scope == null ? null : TopK.Scope.valueOf(scope.name()),
                 answer.total(),
-                convertCreationTime(createdAtMs),
-                null);
+                convertCreationTime(createdAtMs), null, null, null, countedFromMs < createdAtMs ? Instant.ofEpochMilli(countedFromMs) : null);
     }
 
     public static @Nullable Instant convertCreationTime(long createdAtMs) {

@@ -60,7 +60,6 @@ record Hour(NavigableMap<Long, TopK> answers, HourSites sites) {
                 answer.excludedSites(),
                 answer.scope(),
                 answer.total(),
-                answer.createdAt(),
-                null);
+                answer.createdAt(), null, null, null, answer.countedFrom());
     }
 }

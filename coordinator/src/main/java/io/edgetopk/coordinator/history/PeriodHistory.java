@@ -181,7 +181,7 @@ public final class PeriodHistory {
             }
             return findFirst(
                             CompletableFuture.completedFuture(own.map(
-                                    proof -> AnswerConverter.convertAnswer(proof.answer(), proof.createdAtMs()))),
+                                    proof -> AnswerConverter.convertAnswer(proof.answer(), proof.createdAtMs(), proof.countedFromMs()))),
                             this::findLastView)
                     .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
         }
@@ -202,7 +202,7 @@ public final class PeriodHistory {
         private CompletableFuture<Optional<TopK>> findLastView() {
             CompletableFuture<Optional<TopK>> view =
                     CompletableFuture.completedFuture(Optional.ofNullable(ranking.currentAnswer())
-                            .map(answer -> AnswerConverter.convertAnswer(answer, ranking.createdAtMs()))
+                            .map(answer -> AnswerConverter.convertAnswer(answer, ranking.createdAtMs(), ranking.getCountedFromMs()))
                             .filter(this::hasStart));
             for (Instant last : List.of(end, end.minusMillis(1))) {
                 view = findFirst(

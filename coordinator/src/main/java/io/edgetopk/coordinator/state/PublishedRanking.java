@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.state;
 
+import java.time.Instant;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
@@ -42,15 +43,15 @@ public record PublishedRanking(
                 previous != null && previous.view.id() == view.id() && previous.view.createdAtMs() == view.createdAtMs()
                         ? previous
                         : new PublishedRanking(name, view, null, null, null, null, null, RankingTrend.EMPTY);
-        PublishedAnswer current = reuseOrPublish(base.currentAnswer, view.currentAnswer(), view.createdAtMs());
+        PublishedAnswer current = reuseOrPublish(base.currentAnswer, view.currentAnswer(), view);
         boolean isNew = current != null && !current.equals(base.currentAnswer);
         RankingTrend trend = current != null && isNew ? base.trend.withAnswer(current.getAnswer(), stamp) : base.trend;
         return new PublishedRanking(
                 name,
                 view,
-                reuseOrPublish(base.answer, view.answer(), view.createdAtMs()),
-                reuseOrPublish(base.reachableAnswer, view.reachableAnswer(), view.createdAtMs()),
-                reuseOrPublish(base.prefixAnswer, view.prefixAnswer(), view.createdAtMs()),
+                reuseOrPublish(base.answer, view.answer(), view),
+                reuseOrPublish(base.reachableAnswer, view.reachableAnswer(), view),
+                reuseOrPublish(base.prefixAnswer, view.prefixAnswer(), view),
                 current,
                 current != null && isNew ? addRates(view, current, trend) : base.currentAnswerWithRates,
                 trend);
@@ -99,7 +100,8 @@ public record PublishedRanking(
                         .map(Answer::scope)
                         .map(scope -> TopK.Scope.valueOf(scope.name()))
                         .orElse(null),
-                AnswerConverter.convertCreationTime(view.createdAtMs()));
+                AnswerConverter.convertCreationTime(view.createdAtMs()),
+Optional.ofNullable(view.backfill()).map(backfill -> new RankingList.Backfill(Instant.ofEpochMilli(backfill.countedFromMs()), backfill.share(), backfill.runningSiteCount(), backfill.incompleteSiteCount())).orElse(null));
     }
 
     private static PublishedAnswer addRates(RankingStatus view, PublishedAnswer current, RankingTrend trend) {
@@ -113,15 +115,17 @@ public record PublishedRanking(
     }
 
     private static @Nullable PublishedAnswer reuseOrPublish(
-            @Nullable PublishedAnswer previous, @Nullable Answer next, long createdAtMs) {
+            @Nullable PublishedAnswer previous, @Nullable Answer next, RankingStatus view) {
         if (next == null) {
             return null;
         }
-        return previous != null && previous.getVersion() == next.version()
+        long createdAtMs = view.createdAtMs();
+long countedFromMs = view.getCountedFromMs();
+return previous != null && previous.getVersion() == next.version()
                 ? previous
                 : new PublishedAnswer(
                         next,
-                        () -> AnswerConverter.convertAnswer(next, createdAtMs),
-                        () -> AnswerConverter.summarizeAnswer(next, createdAtMs));
+                        () -> AnswerConverter.convertAnswer(next, createdAtMs, countedFromMs),
+                        () -> AnswerConverter.summarizeAnswer(next, createdAtMs, countedFromMs));
     }
 }

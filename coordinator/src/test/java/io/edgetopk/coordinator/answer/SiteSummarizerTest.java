@@ -56,8 +56,8 @@ class SiteSummarizerTest {
 
     /** Returns the summary as a reader receives it. It must agree with the whole answer. */
     private static TopK checkSummary(Answer answer) throws IOException {
-        TopK whole = AnswerConverter.convertAnswer(answer, 1);
-        TopK summary = Json.MAPPER.readValue(Json.toBytes(AnswerConverter.summarizeAnswer(answer, 1)), TopK.class);
+        TopK whole = AnswerConverter.convertAnswer(answer, 1, 1);
+        TopK summary = Json.MAPPER.readValue(Json.toBytes(AnswerConverter.summarizeAnswer(answer, 1, 1)), TopK.class);
         assertThat(summary).isEqualTo(SiteSummarizer.summarize(whole));
         assertThat(summary.siteCount()).isEqualTo(SITE_COUNT);
         assertThat(summary.ranking()).isEqualTo(whole.ranking());

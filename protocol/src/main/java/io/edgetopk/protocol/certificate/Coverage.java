@@ -19,9 +19,10 @@ import java.util.List;
  *     ranking over all time, and otherwise until they have left the window
  * @param windowStartMs {@link #NO_WINDOW} for a ranking over all time
  * @param windowEndMs later than the time of every counted event, and not before the start
- * @param lacksInput true if a closing period has omitted an event that came too late, or a sender has not delivered all of it
+ * @param lacksInput true if a closing period has omitted an event that came too late, or a sender has not delivered all of it.
+ *     In any other ranking: true if the retained records lack the positions of {@code gaps}.
  * @param findsLocators true if the site can find every key with a given locator, so that a locator's bound can be exact
- * @param gaps the positions that a query leaves out, in order. Only a coverage that {@code lacksInput} has any.
+ * @param gaps the positions that a query leaves out, in order. With a backfill, the one range before {@code first}.
  */
 public record Coverage(
         long first,
@@ -126,7 +127,7 @@ public record Coverage(
                 gaps);
     }
 
-    Coverage withGaps(List<Gap> newGaps) {
+    public Coverage withGaps(List<Gap> newGaps) {
         return new Coverage(
                 first,
                 watermark,
@@ -161,7 +162,7 @@ public record Coverage(
 
     /** Returns the coverage of a window that starts after the last event. */
     Coverage expire() {
-        return new Coverage(first, watermark, progress, 0, weighted, false, windowEndMs, windowEndMs, mergedLogs);
+        return new Coverage(first, watermark, progress, 0, weighted, false, windowEndMs, windowEndMs, mergedLogs).withGaps(gaps);
     }
 
     /** Throws {@link MalformedDataException} if a value is out of range, or has gone back since {@code previous}. */

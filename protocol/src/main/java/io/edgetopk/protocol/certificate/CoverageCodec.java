@@ -127,13 +127,11 @@ final class CoverageCodec {
         });
         writer.writeBoolean(coverage.lacksInput());
         writer.writeBoolean(coverage.findsLocators());
-        if (coverage.lacksInput()) {
-            Coverage.Gap.writeAll(writer, coverage.gaps());
-        }
+        Coverage.Gap.writeAll(writer, coverage.gaps());
     }
 
     static Coverage readCoverage(BitReader reader) {
-        var coverage = new Coverage(
+        return new Coverage(
                 reader.readUnsigned(),
                 reader.readUnsigned(),
                 reader.readUnsigned(),
@@ -146,8 +144,7 @@ final class CoverageCodec {
                         () -> new Coverage.MergedLog(reader.readLong(), reader.readUnsigned(), reader.readUnsigned()))),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                List.of());
-        return coverage.lacksInput() ? coverage.withGaps(Coverage.Gap.readAll(reader)) : coverage;
+                Coverage.Gap.readAll(reader));
     }
 
     /** Assumes the mean weight and the filter's pass rate so far. */

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator;
 
+import io.edgetopk.protocol.coordinator.state.BackfillProgress;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -10,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * One ranking as readers see it. An answer is null until its first version.
  *
  * @param id tells the ranking from a deleted one of the same name
- * @param createdAtMs the time from which it counts, or {@link RankingCatalog#UNKNOWN_TIME}
+ * @param createdAtMs {@link RankingCatalog#UNKNOWN_TIME} if an old release has created it
  * @param eventCounts summed over the sites, each up to five seconds old
  * @param adopted true once every reachable site that can report this ranking has done so
+ * @param backfill null if the ranking counts from its creation
  */
 public record RankingStatus(
         int id,
@@ -23,7 +25,17 @@ public record RankingStatus(
         @Nullable Answer prefixAnswer,
         @Nullable Answer currentAnswer,
         EventCounts eventCounts,
-        boolean adopted) {
+        boolean adopted, @Nullable BackfillProgress backfill) {
+
+/** Creates the status of a ranking without a backfill. */
+public RankingStatus(int id, RankingDefinition definition, long createdAtMs, @Nullable Answer answer, @Nullable Answer reachableAnswer, @Nullable Answer prefixAnswer, @Nullable Answer currentAnswer, EventCounts eventCounts, boolean adopted) {
+this(id, definition, createdAtMs, answer, reachableAnswer, prefixAnswer, currentAnswer, eventCounts, adopted, null);
+}
+
+public long getCountedFromMs() {
+return backfill == null ? createdAtMs : backfill.countedFromMs();
+}
+
     static RankingStatus capture(RankingState ranking, RankingDefinition definition, RankingCatalog.Entry entry) {
         return new RankingStatus(
                 ranking.id,
@@ -34,10 +46,10 @@ public record RankingStatus(
                 ranking.prefixPublication.getAnswer(),
                 ranking.currentView.getAnswer(),
                 ranking.sumEventCounts(),
-                ranking.isAdopted());
+                ranking.isAdopted(), ranking.getBackfillProgress());
     }
 
     RankingStatus withoutAnswers() {
-        return new RankingStatus(id, definition, createdAtMs, null, null, null, null, eventCounts, adopted);
+        return new RankingStatus(id, definition, createdAtMs, null, null, null, null, eventCounts, adopted, backfill);
     }
 }

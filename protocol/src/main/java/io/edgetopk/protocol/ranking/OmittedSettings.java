@@ -37,7 +37,8 @@ public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boo
                 (k ? existing : requested).k(),
                 (exactCounts ? existing : requested).exactCounts(),
                 requested.siteLabels(),
-                (ttl ? existing : requested).ttlMs());
+                (ttl ? existing : requested).ttlMs(),
+(requested.backfillMs() == RankingDefinition.DEFAULT_BACKFILL ? existing : requested).backfillMs());
     }
 
     public void write(BitWriter writer) {

@@ -55,6 +55,9 @@ public record RankingCatalog(
 
     public static final long UNKNOWN_TIME = 0;
 
+/** A reachable site has applied a new retention after this time, by its own clock and the resolution of its times. */
+private static final long RETENTION_START_DELAY_MS = 5000;
+
     public static final RankingCatalog INITIAL = new RankingCatalog(
             0,
             List.of(new Entry(
@@ -69,9 +72,15 @@ public record RankingCatalog(
      * @param createdAtMs the leader's wall clock, or {@link #UNKNOWN_TIME} for an imported ranking that has none
      * @param absentWatermarks of a ranking over all time: by id, the certified watermarks of the sites that were unreachable at its
      *     creation, from which a rebuilt cluster knows their gaps
+     * @param countedFromMs every event from this time on is counted, or is in its site's gap. It is {@code createdAtMs} without a backfill.
+     * @param isCreationTimeConfirmed true if the sites' clocks show that {@code createdAtMs} is not ahead
      */
     public record Entry(
-            int id, String name, RankingDefinition definition, long createdAtMs, Map<String, Long> absentWatermarks) {
+            int id, String name, RankingDefinition definition, long createdAtMs, Map<String, Long> absentWatermarks, long countedFromMs, boolean isCreationTimeConfirmed) {
+public Entry(int id, String name, RankingDefinition definition, long createdAtMs, Map<String, Long> absentWatermarks) {
+this(id, name, definition, createdAtMs, absentWatermarks, createdAtMs, false);
+}
+
         public Entry(int id, String name, RankingDefinition definition, long createdAtMs) {
             this(id, name, definition, createdAtMs, Map.of());
         }
@@ -80,7 +89,11 @@ public record RankingCatalog(
             this(id, name, definition, UNKNOWN_TIME);
         }
 
-        public boolean isInternal() {
+        public boolean hasBackfill() {
+return countedFromMs < createdAtMs;
+}
+
+public boolean isInternal() {
             return definition.window() instanceof Window.Closing
                     || !definition.window().isLogged();
         }
@@ -99,6 +112,15 @@ public record RankingCatalog(
         public boolean includesSite(Map<String, String> labels, Set<Integer> retainedCountsIds) {
             return definition.selectsSite(labels) || retainedCountsIds.contains(getCountsId());
         }
+
+private Entry withDefinition(RankingDefinition next) {
+return new Entry(id, name, next, createdAtMs, absentWatermarks, countedFromMs, isCreationTimeConfirmed);
+}
+
+/** Returns an internal entry of the same ranking. */
+private Entry deriveEntry(int newId, String newName, RankingDefinition next) {
+return new Entry(newId, newName, next, createdAtMs, Map.of(), countedFromMs, isCreationTimeConfirmed);
+}
     }
 
     public RankingCatalog {
@@ -164,7 +186,12 @@ public record RankingCatalog(
         return findEntry(RETENTION_NAME);
     }
 
-    /** Returns the catalog without the entries whose counts no log keeps. */
+    /** Returns true if the sites retain every field that {@code definition} reads. */
+public boolean retainsFieldsOf(RankingDefinition definition) {
+return findRetention().filter(retention -> retention.definition().projection().keyFields().containsAll(definition.listFieldNames())).isPresent();
+}
+
+/** Returns the catalog without the entries whose counts no log keeps. */
     public RankingCatalog selectLogged() {
         List<Entry> logged = allEntries.stream()
                 .filter(entry -> entry.definition().window().isLogged())
@@ -227,8 +254,8 @@ public record RankingCatalog(
         Optional<Entry> existing = findEntry(name);
         RankingCatalog updated = withEntry(
                 newVersion,
-                existing.map(old -> new Entry(old.id(), name, definition, old.createdAtMs(), old.absentWatermarks()))
-                        .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs)));
+                existing.map(old -> old.withDefinition(definition))
+                        .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs, Map.of(), computeCountedFromMs(definition, createdAtMs), false)));
         if (!(definition.window() instanceof Window.Calendar calendar) || calendar.zoneRules() == null) {
             return updated;
         } else if (existing.isEmpty()) {
@@ -239,21 +266,23 @@ public record RankingCatalog(
                 .orElse(updated);
     }
 
-    public RankingCatalog withAbsentWatermarks(String name, Map<String, Long> watermarks) {
-        Entry entry = findEntry(name).orElseThrow();
-        return withEntry(version, new Entry(entry.id(), name, entry.definition(), entry.createdAtMs(), watermarks));
-    }
+    /** Adds what the state machine knows at the creation of the ranking {@code name}. */
+public RankingCatalog withCreation(String name, Map<String, Long> absentWatermarks, boolean isTimeConfirmed) {
+Entry entry = findEntry(name).orElseThrow();
+return withEntry(version, new Entry(entry.id(), name, entry.definition(), entry.createdAtMs(), absentWatermarks, entry.countedFromMs(), isTimeConfirmed));
+}
 
     /** Gives the ranking {@code name} the window {@code calendar}, and a new internal entry for the period at {@code startMs}. */
     public RankingCatalog withClosing(
             int newVersion, String name, Window.Calendar calendar, long startMs, boolean isDue) {
-        Entry ranking = replaceWindow(findEntry(name).orElseThrow(), calendar);
+        Entry previous = findEntry(name).orElseThrow();
+Entry ranking = previous.withDefinition(previous.definition().withWindow(calendar));
         int id = createId(newVersion, ranking.definition());
         int countsId = findClosingEntry(name).map(Entry::getCountsId).orElse(id);
         RankingDefinition closing =
                 ranking.definition().withWindow(new Window.Closing(calendar, countsId, startMs, isDue));
         return withEntry(newVersion, ranking)
-                .withEntry(newVersion, new Entry(id, name + CLOSING_SUFFIX, closing, ranking.createdAtMs()));
+                .withEntry(newVersion, ranking.deriveEntry(id, name + CLOSING_SUFFIX, closing));
     }
 
     /** Gives the closing entry of the ranking {@code name} the id that it has in {@code previous}, if it is due there. */
@@ -263,7 +292,7 @@ public record RankingCatalog(
         }
         Entry closing = findClosingEntry(name).orElseThrow();
         int id = previous.findClosingEntry(name).orElseThrow().id();
-        return withEntry(version, new Entry(id, closing.name(), closing.definition(), closing.createdAtMs()));
+        return withEntry(version, closing.deriveEntry(id, closing.name(), closing.definition()));
     }
 
     public RankingCatalog withoutRanking(int newVersion, String name) {
@@ -284,6 +313,8 @@ public record RankingCatalog(
                 writer.writeString(absent.getKey());
                 writer.writeUnsigned(absent.getValue());
             });
+writer.writeUnsigned(entry.createdAtMs() - entry.countedFromMs());
+writer.writeBoolean(entry.isCreationTimeConfirmed());
         });
         writer.writeBoolean(builtInFollowsOptions);
         writer.writeList(sites.values(), site -> site.write(writer));
@@ -291,12 +322,7 @@ public record RankingCatalog(
 
     public static RankingCatalog read(BitReader reader) {
         int version = reader.readInt("catalog version", 0, Integer.MAX_VALUE - 1);
-        List<Entry> entries = reader.readList(() -> new Entry(
-                reader.readInt("ranking id"),
-                reader.readString(),
-                RankingDefinition.read(reader),
-                reader.readLong(),
-                readWatermarks(reader)));
+        List<Entry> entries = reader.readList(() -> readEntry(reader));
         checkRange("ranking count", entries.size(), 0, MAX_ENTRIES);
         if (entries.stream().map(Entry::id).distinct().count() < entries.size()
                 || entries.stream().map(Entry::name).distinct().count() < entries.size()) {
@@ -314,7 +340,15 @@ public record RankingCatalog(
         return Set.copyOf(reader.readList(() -> reader.readInt("counts id")));
     }
 
-    private static Map<String, Long> readWatermarks(BitReader reader) {
+    private static Entry readEntry(BitReader reader) {
+int id = reader.readInt("ranking id");
+String name = reader.readString();
+RankingDefinition definition = RankingDefinition.read(reader);
+long createdAtMs = reader.readLong();
+return new Entry(id, name, definition, createdAtMs, readWatermarks(reader), createdAtMs - reader.readUnsigned(), reader.readBoolean());
+}
+
+private static Map<String, Long> readWatermarks(BitReader reader) {
         Map<String, Long> watermarks = new TreeMap<>();
         for (int count = reader.readInt("absent site count"); count > 0; count--) {
             watermarks.put(reader.readString(), reader.readUnsigned());
@@ -329,9 +363,16 @@ public record RankingCatalog(
         return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID, sites);
     }
 
-    private static Entry replaceWindow(Entry entry, Window window) {
-        return new Entry(entry.id(), entry.name(), entry.definition().withWindow(window), entry.createdAtMs());
-    }
+    /** Returns the earliest time that both a new ranking's backfill and the retained records reach. */
+private long computeCountedFromMs(RankingDefinition definition, long createdAtMs) {
+if (!definition.window().isLogged() || !retainsFieldsOf(definition)) {
+return createdAtMs;
+}
+Entry retention = findRetention().orElseThrow();
+long retainedFromMs = Math.max(retention.createdAtMs() + RETENTION_START_DELAY_MS, retention.definition().window().getStartMs(createdAtMs));
+long requestedFromMs = Math.max(definition.computeBackfillStartMs(createdAtMs), definition.window().getStartMs(createdAtMs));
+return Math.min(createdAtMs, Math.max(retainedFromMs, requestedFromMs));
+}
 
     /**
      * A cluster that is restored from an old disk can repeat a catalog version. The id depends on the definition too,

@@ -18,15 +18,19 @@ import java.util.regex.Pattern;
  * @param exactCounts true if each published count must be exact, not only the order
  * @param siteLabels the labels that a site must all have to be ranked
  * @param ttlMs how long after its creation the ranking is deleted, or {@link #NO_TTL}
+ * @param backfillMs how far before its creation the ranking counts from the retained records, or {@link #DEFAULT_BACKFILL}
  */
 public record RankingDefinition(
         RecordProjection projection,
         Window window,
         int k,
         boolean exactCounts,
-        SortedMap<String, String> siteLabels,
-        long ttlMs) {
+        SortedMap<String, String> siteLabels, long ttlMs, long backfillMs) {
     public static final long NO_TTL = 0;
+
+    /** The whole of a window, and nothing in a ranking over all time. */
+    public static final long DEFAULT_BACKFILL = -1;
+
     public static final String DEFAULT_NAME = "default";
     public static final int DEFAULT_K = 100;
     public static final int MAX_K = 10_000;
@@ -46,7 +50,9 @@ public record RankingDefinition(
         PAST,
         RETENTION,
         /** The time to live precedes the site labels. */
-        TTL
+        TTL,
+/** The backfill precedes the time to live. */
+BACKFILL
     }
 
     public RankingDefinition {
@@ -56,14 +62,14 @@ public record RankingDefinition(
         Labels.checkLabels("sites", siteLabels);
     }
 
-    /** Creates a definition without a time to live. */
+    /** Creates a definition without a time to live, and with the default backfill. */
     public RankingDefinition(
             RecordProjection projection,
             Window window,
             int k,
             boolean exactCounts,
             SortedMap<String, String> siteLabels) {
-        this(projection, window, k, exactCounts, siteLabels, NO_TTL);
+        this(projection, window, k, exactCounts, siteLabels, NO_TTL, DEFAULT_BACKFILL);
     }
 
     /** Creates a definition over all sites. */
@@ -93,7 +99,7 @@ public record RankingDefinition(
         return DefinitionFields.writeDefinition(this);
     }
 
-    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, {@code ttlMs}, the grace and the rules of its zone. */
+    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, {@code ttlMs}, {@code backfillMs}, the grace and the rules of its zone. */
     public boolean countsSameEvents(RankingDefinition other) {
         return projection.equals(other.projection)
                 && window.countsSameEvents(other.window)
@@ -113,7 +119,15 @@ public record RankingDefinition(
         return List.copyOf(names);
     }
 
-    /** Returns whether a site with {@code labels} counts and reports this ranking. */
+    /** Returns the time from which a ranking that is created at {@code createdAtMs} wants the retained records. */
+public long computeBackfillStartMs(long createdAtMs) {
+if (backfillMs == DEFAULT_BACKFILL) {
+return window.isAllTime() ? createdAtMs : 0;
+}
+return Math.max(0, createdAtMs - backfillMs);
+}
+
+/** Returns whether a site with {@code labels} counts and reports this ranking. */
     public boolean selectsSite(Map<String, String> labels) {
         return labels.entrySet().containsAll(siteLabels.entrySet());
     }
@@ -121,7 +135,7 @@ public record RankingDefinition(
     /** Returns the definition with another window. The counts of a closing period or a query are always exact. */
     public RankingDefinition withWindow(Window newWindow) {
         boolean isFinal = newWindow instanceof Window.Closing || newWindow instanceof Window.Past;
-        return new RankingDefinition(projection, newWindow, k, exactCounts || isFinal, siteLabels, ttlMs);
+        return new RankingDefinition(projection, newWindow, k, exactCounts || isFinal, siteLabels, ttlMs, backfillMs);
     }
 
     public void write(BitWriter writer) {
@@ -133,7 +147,11 @@ public record RankingDefinition(
             writer.writeString(condition.value());
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
-        if (ttlMs != NO_TTL) {
+        if (backfillMs != DEFAULT_BACKFILL) {
+writer.writeEnum(Tag.BACKFILL);
+writer.writeUnsigned(backfillMs);
+}
+if (ttlMs != NO_TTL) {
             writer.writeEnum(Tag.TTL);
             writer.writeUnsigned(ttlMs);
         }
@@ -179,13 +197,15 @@ public record RankingDefinition(
             List<Condition> conditions = reader.readList(() ->
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
-            Tag firstTag = reader.readEnum(Tag.class);
-            long ttlMs = firstTag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
-            Tag tag = firstTag == Tag.TTL ? reader.readEnum(Tag.class) : firstTag;
+            Tag tag = reader.readEnum(Tag.class);
+long backfillMs = tag == Tag.BACKFILL ? reader.readUnsigned() : DEFAULT_BACKFILL;
+tag = tag == Tag.BACKFILL ? reader.readEnum(Tag.class) : tag;
+long ttlMs = tag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
+tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
             SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
             Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
-                case SITE_LABELS, TTL ->
-                    throw new MalformedDataException("the ranking definition repeats its site labels or its ttl");
+                case SITE_LABELS, TTL, BACKFILL ->
+                    throw new MalformedDataException("the ranking definition repeats an optional setting");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
                 case CALENDAR -> new Window.Calendar(reader.readEnum(Window.Period.class), reader.readString());
@@ -200,8 +220,7 @@ public record RankingDefinition(
                     window,
                     reader.readInt("k"),
                     reader.readBoolean(),
-                    siteLabels,
-                    ttlMs);
+                    siteLabels, ttlMs, backfillMs);
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
         }

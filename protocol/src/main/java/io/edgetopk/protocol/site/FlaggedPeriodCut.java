@@ -29,7 +29,7 @@ record FlaggedPeriodCut(Cut source, Window.Closing period, boolean isUnconfirmed
                 coverage.windowStartMs(),
                 isUnconfirmed ? period.getPaneEndMs(period.getEndMs()) : coverage.windowEndMs(),
                 coverage.mergedLogs(),
-                coverage.lacksInput() || hasLaggingSender);
+                coverage.lacksInput() || hasLaggingSender).withGaps(coverage.gaps());
     }
 
     @Override

@@ -44,7 +44,8 @@ public final class FinalAnswerChecker {
             throw new PromiseViolation("final: " + id + " has a second answer: " + proof + " after " + seen);
         } else if (seen == null) {
             checkCounts(id, proof, definition);
-            if (proof.isComplete()) {
+checkBackfill(id, proof, definition);
+if (proof.isComplete()) {
                 expectedLogs.keySet().forEach(siteId -> checkCoverage(id, proof, definition, siteId, areClocksRight));
             }
         }
@@ -92,7 +93,19 @@ public final class FinalAnswerChecker {
         }
     }
 
-    /** The producer reports its lag, so a period has every batch that was created by the end of its grace. */
+    private void checkBackfill(AnswerId id, PeriodProof proof, RankingDefinition definition) {
+long fromMs = Math.max(proof.countedFromMs(), proof.window().startMs());
+for (Answer.Site site : proof.answer().sites()) {
+ExpectedLog log = ExpectedLog.find(expectedLogs, site.id());
+if (proof.countedFromMs() < proof.createdAtMs() && log.labels.wasAlwaysSelected(definition) && (site.mergedInto() == null || site.generation() == 1)) {
+log.findUnfilledEvent(site, fromMs, proof.window().getEndMs()).ifPresent(event -> {
+throw new PromiseViolation("final: " + id + " omits " + event + " outside the gap of " + site);
+});
+}
+}
+}
+
+/** The producer reports its lag, so a period has every batch that was created by the end of its grace. */
     private void checkCoverage(
             AnswerId id, PeriodProof proof, RankingDefinition definition, String siteId, boolean areClocksRight) {
         ExpectedLog log = Objects.requireNonNull(expectedLogs.get(siteId));

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.retained.BackfillStep;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
@@ -130,10 +131,17 @@ final class CommitGroup implements SenderStates {
             addResult(new AppendResult.Refused(AppendResult.Reason.MERGE_CONFLICT, message), callback);
             return;
         }
-        addResult(new MergeEncoder(state, records).writeStep(step), callback);
+        addResult(new MergeEncoder(state, records, encoder).writeStep(step), callback);
     }
 
-    void addResult(AppendResult result, Consumer<AppendResult> callback) {
+    /** Adds the counts of {@code step} to {@code ranking}. The step must be alone in its group. */
+void addBackfillStep(RankingCounts ranking, BackfillStep step, Consumer<AppendResult> callback) {
+LogRecords.writeBackfillStep(records, ranking.getNumber(), step.getFirst(), step.getPriorTimeMs());
+encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
+addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
+}
+
+void addResult(AppendResult result, Consumer<AppendResult> callback) {
         completions.add(new Completion(callback, result));
     }
 
@@ -347,7 +355,8 @@ final class CommitGroup implements SenderStates {
         }
     }
 
-    private long getMaxEventTimeMs() {
+    /** Returns an upper bound on the times of all events after this group. */
+long getMaxEventTimeMs() {
         return Math.max(state.getMaxEventTimeMs(), maxEventTimeMs);
     }
 

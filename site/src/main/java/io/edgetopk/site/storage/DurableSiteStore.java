@@ -45,6 +45,7 @@ final class DurableSiteStore implements SiteStore {
     private final StoreMaintenance maintenance;
     private final RegistrationWriter registrations;
     private final RetainedRecords retained;
+private final Backfills backfills;
     private final long logHeadroomBytes;
     private Phase phase = Phase.APPENDING;
     private long commitCount;
@@ -68,6 +69,7 @@ final class DurableSiteStore implements SiteStore {
                 settings.getQueryTableBytes(),
                 registrations.getCatalog(),
                 this::getLogEnd);
+backfills = new Backfills(state, logged.getDirectory(), retained, settings.getBackfillStepBytes());
     }
 
     static SiteStore startIncarnation(LoggedState logged, StoreSettings settings, RandomGenerator random)
@@ -126,6 +128,28 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+public boolean appendBackfillStep(Runnable listener) {
+checkPhase(Phase.APPENDING);
+checkNoUnwrittenBatch();
+if (!backfills.isRunning()) {
+return false;
+} else if (maintenance.isDiskFull()) {
+backfills.failAll(); // The retained records give up their space.
+return false;
+}
+try {
+return maintenance.hasSpareCapacity() && backfills.appendStep(group, listener);
+} catch (IOException e) {
+throw new UncheckedIOException("cannot read the retained records for a backfill", e);
+}
+}
+
+@Override
+public boolean isBackfilling() {
+return backfills.isRunning();
+}
+
+@Override
     public void write() {
         checkPhase(Phase.APPENDING);
         if (group.getRecords().getSize() > 0 && !frames.tryWriteFrame(group.getRecords())) {
@@ -168,6 +192,9 @@ final class DurableSiteStore implements SiteStore {
         futureEventCount += group.getFutureEventCount();
         frames.applyRecords(group.getRecords());
         group.getRetainedBatches().forEach(retained::addBatch);
+if (backfills.isRunning()) {
+backfills.startScans();
+}
         group.clearRecords();
         phase = Phase.COUNTED;
     }
@@ -195,7 +222,8 @@ final class DurableSiteStore implements SiteStore {
             }
             RankingCounts ranking = getRanking(rankingId);
             long startMs = ranking.getDefinition().window().getPaneStartMs(Math.max(0, windowStartMs));
-            if (startMs > ranking.getWindowStartMs()) {
+// A period's cut stays empty until its backfill has ended, so that the final answer has those events.
+if (startMs > ranking.getWindowStartMs() && !(ranking.isClosing() && ranking.needsBackfill())) {
                 LogRecords.writeWindowStart(records, ranking.getNumber(), startMs);
             }
         });
@@ -219,7 +247,7 @@ final class DurableSiteStore implements SiteStore {
             return sealQueryCut(rankingId);
         }
         advanceWindows(Map.of(rankingId, windowStartMs));
-        return getRanking(rankingId).sealCut(getWatermark());
+        return state.sealCut(getRanking(rankingId));
     }
 
     @Override
@@ -337,6 +365,7 @@ final class DurableSiteStore implements SiteStore {
         checkNoUnwrittenBatch();
         registrations.saveRegistration(registration, toleranceMs);
         retained.applyCatalog(registrations.getCatalog());
+backfills.startScans();
     }
 
     private Cut sealQueryCut(int rankingId) {

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.table.PaneCounts;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -26,8 +27,10 @@ final class MergeEncoder {
 
     private final StoreState state;
     private final ByteWriter output;
+private final BatchEncoder encoder;
 
-    MergeEncoder(StoreState state, ByteWriter output) {
+    MergeEncoder(StoreState state, ByteWriter output, BatchEncoder encoder) {
+this.encoder = encoder;
         this.state = state;
         this.output = output;
     }
@@ -173,24 +176,13 @@ final class MergeEncoder {
     }
 
     private void writeChunk(RankingCounts ranking, MergeStep.Chunk chunk, long attemptNumber) {
-        var bytes = new ByteWriter();
-        chunk.keys().forEach(key -> bytes.writeBytes(key, 0, key.length));
-        var keys = new KeyColumn();
-        keys.reset(bytes.getBytes());
-        var events = new RankingEvents();
-        events.reset(List.of(ranking));
-        for (int index = 0, offset = 0; index < chunk.keys().size(); index++) {
-            keys.addKey(offset, chunk.keys().get(index).length);
-            offset += keys.getLength(index);
-            long pane = ranking.getMergePane(chunk.panes()[index], attemptNumber);
-            events.addEvent(index, chunk.counts()[index], events.resolveTarget(LongList.of(pane)));
-        }
-        int[] ids = new int[keys.getSize()];
-        KeyDictionary dictionary = state.getCounts().getDictionary();
-        dictionary.resolveIds(keys, ids);
-        LogRecords.writeKeyIds(output, ids, ids.length, dictionary.getKeyCount());
-        LogRecords.writeRankingEvents(output, EventCounts.ZERO, events, ids.length);
-    }
+var counts = new PaneCounts();
+for (int index = 0; index < chunk.keys().size(); index++) {
+byte[] key = chunk.keys().get(index);
+counts.addEntry(key, 0, key.length, ranking.getMergePane(chunk.panes()[index], attemptNumber), chunk.counts()[index]);
+}
+encoder.writeCounts(ranking, counts, EventCounts.ZERO);
+}
 
     /** Leaves out a window that starts earlier here, because the directory has dropped a part of it. */
     private Optional<RankingCounts> findTarget(MergeStep step, int rankingId) {

@@ -69,7 +69,7 @@ final class RankingEventsReader {
     }
 
     /** {@code rankings} are those of the record, with null for each that has been deleted. */
-    void addEventsTo(ProjectionBuffer buffer, List<@Nullable RankingCounts> rankings, long watermark) {
+    void addEventsTo(ProjectionBuffer buffer, List<@Nullable RankingCounts> rankings, long revision) {
         long[] targetWeights = new long[targets.size()];
         for (int sequence = 0, start = 0, end; sequence < sequenceEnds.size(); sequence++, start = end) {
             end = sequenceEnds.getInt(sequence);
@@ -80,8 +80,7 @@ final class RankingEventsReader {
         Arrays.setAll(bufferIndexes, index -> buffer.addTarget(rankings, targets.get(index), targetWeights[index]));
         for (int sequence = 0, start = 0, end; sequence < sequenceEnds.size(); sequence++, start = end) {
             end = sequenceEnds.getInt(sequence);
-            buffer.addEvents(
-                    watermark,
+            buffer.addEvents(revision,
                     bufferIndexes[targetIndexes.getInt(sequence)],
                     eventIds,
                     hasWeights ? weights : null,

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Registration;
@@ -50,11 +51,14 @@ final class RegistrationWriter {
     /** One frame has the registration and its gaps, so that no crash leaves an incomplete ranking unmarked. */
     void saveRegistration(Registration registration, long toleranceMs) {
         List<RankingCounts> previous = List.copyOf(counts.getRankings());
-        Map<Integer, WindowDamage> gaps =
-                new AdoptionGaps(state, group.getBatchTimes(), toleranceMs).findGaps(registration);
+        var adoption = new AdoptionGaps(state, group.getBatchTimes(), toleranceMs);
+Map<Integer, BackfillState> backfills = adoption.findBackfills(registration, group.getMaxEventTimeMs());
+Map<Integer, WindowDamage> gaps = adoption.findGaps(registration);
+gaps.keySet().removeAll(backfills.keySet());
         boolean isSaved = frames.trySaveRecord(output -> {
             LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1);
             gaps.forEach((number, damage) -> LogRecords.writeWindowDamage(output, number, damage));
+backfills.forEach((number, backfill) -> LogRecords.writeBackfillStart(output, number, backfill));
         });
         if (!isSaved) {
             return;
@@ -79,7 +83,12 @@ final class RegistrationWriter {
                 }
             });
         }
-        BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
+        long lastPosition = group.getEndWatermark();
+if (correction.untilMs() > 0 && getCatalog().findRetention().isPresent()
+&& !frames.trySaveRecord(output -> LogRecords.writeMistimedPositions(output, lastPosition, correction.untilMs()))) {
+state.markMistimed(lastPosition, correction.untilMs());
+}
+BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
         if (!judged.equals(state.getBatchTimes())) {
             frames.trySaveRecord(output -> LogRecords.writeBatchTimes(output, judged));
         }

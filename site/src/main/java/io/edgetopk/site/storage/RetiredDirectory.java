@@ -219,7 +219,7 @@ public final class RetiredDirectory implements Closeable {
         }
 
         MergeStep.RankingTotal sendRanking(RankingCounts ranking) throws IOException {
-            Coverage coverage = ranking.sealCut(getWatermark()).getCoverage();
+            Coverage coverage = logged.getState().sealCut(ranking).getCoverage();
             Map<Long, Long> paneTotals = new TreeMap<>();
             ranking.visitCounts((key, pane, count) -> {
                 paneTotals.merge(pane, count, Long::sum);

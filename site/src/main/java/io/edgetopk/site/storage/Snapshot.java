@@ -48,6 +48,7 @@ final class Snapshot {
         state.getHistory().writeTo(history);
         state.getMerges().writeTo(history);
         state.getBatchTimes().writeTo(history);
+state.writeBackfillState(history);
         maxEventTimeMs =
                 state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
         RunSet senderRuns = state.getSenders().getRuns();
@@ -155,6 +156,9 @@ final class Snapshot {
         if (reader.getFormatVersion() >= 3) {
             state.setBatchTimes(BatchTimes.readFrom(header));
         }
+if (reader.getFormatVersion() >= 4) {
+state.readBackfillState(header);
+}
         for (int i = 0; i < senderCount; i++) {
             ByteReader input = reader.getInput();
             state.getSenders().putState(Sender.fromBytes(input.readByteArray()), input.readVarintArray());

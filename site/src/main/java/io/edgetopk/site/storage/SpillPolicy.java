@@ -80,7 +80,12 @@ final class SpillPolicy {
         minAvailablePageBytes = Math.min(minAvailablePageBytes, settings.getAvailablePageBytes());
     }
 
-    boolean isPlanning() {
+    /** Returns true from the time that the tables are full until their spill has ended. */
+boolean isSpillPending() {
+return isFull() || counts.hasFrozenTables();
+}
+
+boolean isPlanning() {
         return planTask != null;
     }
 

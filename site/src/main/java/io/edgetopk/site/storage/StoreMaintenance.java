@@ -58,7 +58,12 @@ final class StoreMaintenance {
         return !(isAtMemoryLimit() || isAheadOfSpill) || isDiskFull();
     }
 
-    boolean isAtMemoryLimit() {
+    /** Returns true if counts can be added without taking the memory that batches need during a spill. */
+boolean hasSpareCapacity() {
+return hasCapacity() && !spillPolicy.isSpillPending();
+}
+
+boolean isAtMemoryLimit() {
         return spillPolicy.isAtMemoryLimit()
                 || logged.getState().getSenders().getUsedBytes() > 2 * settings.senderBytes();
     }

@@ -72,7 +72,12 @@ public record StoreSettings(
         return Math.min(Math.min(16 << 20, heapShareBytes), 64 * Math.min(1 << 20, minSnapshotLogBytes));
     }
 
-    /** Returns the free space that retained records leave for the log: 256 MiB in production. */
+    /** Returns the size from which a step of a backfill takes no further block. In production, 512 KiB hold up the writer for a few milliseconds. */
+int getBackfillStepBytes() {
+return (int) Math.min(512 << 10, minSnapshotLogBytes);
+}
+
+/** Returns the free space that retained records leave for the log: 256 MiB in production. */
     long getLogHeadroomBytes() {
         return 256L * getReserveBytes();
     }

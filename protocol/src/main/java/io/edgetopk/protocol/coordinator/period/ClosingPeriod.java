@@ -73,7 +73,8 @@ public record ClosingPeriod(
                 new HashSet<>());
         if (status != null) {
             for (RankedSite site : state.rankings.get(ranking.id()).sites.values()) {
-                long gapFirst = site.findGapFirst(Long.MAX_VALUE, window.startMs());
+                RankedSite closing = state.rankings.get(entry.id()).sites.get(site.getId());
+long gapFirst = site.findGapFirst((closing == null ? site : closing).getCertificate().coverage(), window.startMs());
                 if (gapFirst != LateAdoptions.NO_GAP) {
                     period.gapFirsts.put(site.getId(), gapFirst);
                 }
@@ -200,7 +201,7 @@ public record ClosingPeriod(
                 excludedIds,
                 proved.total(),
                 excludedIds.isEmpty() ? Answer.Scope.ALL : Answer.Scope.REACHABLE);
-        return new PeriodProof(answer, window, ranking.createdAtMs(), awaitedIds);
+        return new PeriodProof(answer, window, ranking.createdAtMs(), ranking.getCountedFromMs(), awaitedIds);
     }
 
     /** The receiver's certificate has the site's events, and is newer than the last proof. */
@@ -227,7 +228,7 @@ public record ClosingPeriod(
         boolean hasOutlastedStart = retired.mergedInto() == null
                 && retired.watermark() >= retired.first()
                 && retired.windowStartMs() > window.startMs();
-        return !hasOutlastedStart && retiredAtMs <= Math.max(window.startMs(), ranking.createdAtMs());
+        return !hasOutlastedStart && retiredAtMs <= Math.max(window.startMs(), ranking.getCountedFromMs());
     }
 
     private long countReported(Answer answer, Predicate<String> siteIds) {

@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.message.Message.StreamId;
 
@@ -59,10 +60,15 @@ public final class RankedSite {
         return ranking.selectsSite(site);
     }
 
-    /** See {@link LateAdoptions.Gap#findFirst}. */
-    public long findGapFirst(long first, long windowStartMs) {
-        return ranking.lateAdoptions.getGap(site.id).findFirst(first, windowStartMs);
-    }
+    /** Returns the first position of the gap in the period from {@code startMs} on, whose certificate has {@code period}, or {@link LateAdoptions#NO_GAP}. */
+public long findGapFirst(Coverage period, long startMs) {
+Coverage coverage = period.gaps().isEmpty() ? certificate.coverage() : period;
+return ranking.lateAdoptions.findGap(site.id, coverage).findFirst(Long.MAX_VALUE, startMs);
+}
+
+LateAdoptions.Gap findGap() {
+return ranking.lateAdoptions.findGap(site.id, certificate.coverage());
+}
 
     public long getRetiredAtMs() {
         return retiredAtMs;

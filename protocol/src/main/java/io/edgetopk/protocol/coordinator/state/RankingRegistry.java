@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.ranking.Durations;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -174,18 +175,20 @@ public final class RankingRegistry {
 
     /** Returns why the command is refused, or null. */
     @Nullable
-    String putRanking(PutRanking put, int versionEra, long createdAtMs, Collection<SiteRecord> sites) {
+    String putRanking(PutRanking put, int versionEra, long createdAtMs, boolean isTimeConfirmed, Collection<SiteRecord> sites) {
         RankingDefinition existing =
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
         RankingDefinition definition =
                 existing == null ? put.definition() : put.omitted().resolveDefinition(put.definition(), existing);
-        if (existing != null && !existing.countsSameEvents(definition)) {
+        if (existing != null && (!existing.countsSameEvents(definition) || existing.backfillMs() != definition.backfillMs())) {
             return "ranking " + put.name()
                     + " exists with another definition, of which only k, exact_counts, grace and ttl can change:"
                     + " delete it first, or choose another name";
         } else if (existing == null && catalog.listRankings().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
-        } else if (definition.window() instanceof Window.Calendar calendar
+        } else if (existing == null && definition.backfillMs() > 0 && findBackfillObstacle(definition) != null) {
+return "backfill=" + Durations.formatDuration(definition.backfillMs()) + " is not possible: " + findBackfillObstacle(definition);
+} else if (definition.window() instanceof Window.Calendar calendar
                 && catalog.findClosing(put.name())
                         .filter(closing -> !calendar.hasSamePeriod(closing.calendar(), closing.startMs())
                                 || !calendar.hasSamePeriod(closing.calendar(), createdAtMs))
@@ -203,18 +206,29 @@ public final class RankingRegistry {
             // A new id would discard the period's certificates, which a lost site cannot send again.
             setCatalog(updated.withDueClosingId(put.name(), catalog), sites);
             if (existing == null) {
-                expectAdoptions(catalog.findEntry(put.name()).orElseThrow());
+                expectAdoptions(catalog.findEntry(put.name()).orElseThrow(), isTimeConfirmed);
             }
         }
         return null;
     }
 
-    private void expectAdoptions(RankingCatalog.Entry created) {
+    /** Returns why the retained records cannot give a new ranking its requested backfill, or null. */
+private @Nullable String findBackfillObstacle(RankingDefinition definition) {
+RankingDefinition retained = catalog.findRetention().map(RankingCatalog.Entry::definition).orElse(null);
+if (retained == null) {
+return "the sites retain no records: run 'edgetopk records retain' first";
+} else if (!catalog.retainsFieldsOf(definition)) {
+return "the ranking reads " + String.join(", ", definition.listFieldNames()) + ", and the sites retain only " + String.join(", ", retained.projection().keyFields());
+}
+long retentionMs = ((Window.Retention) retained.window()).durationMs();
+return definition.backfillMs() > retentionMs ? "the sites retain their records for " + Durations.formatDuration(retentionMs) : null;
+}
+
+private void expectAdoptions(RankingCatalog.Entry created, boolean isTimeConfirmed) {
         RankingState ranking = get(created.id());
         Map<String, Long> absentWatermarks = ranking.lateAdoptions.expectSites(ranking.sites.values());
-        if (created.definition().window().isAllTime()) {
-            catalog = catalog.withAbsentWatermarks(created.name(), absentWatermarks);
-        }
+        catalog = catalog.withCreation(created.name(), created.definition().window().isAllTime() ? absentWatermarks : Map.of(), isTimeConfirmed);
+ranking.lateAdoptions.setEntry(catalog.findEntry(created.name()).orElseThrow());
     }
 
     /** Returns why the command is refused, or null. */

@@ -97,6 +97,10 @@ public final class RankingState {
     private long capacityUnits;
 
     private int watchedKeyCount;
+
+/** Null if it must be computed again. */
+private @Nullable BackfillProgress backfillProgress;
+
     private RankingScope allScope;
     private RankingScope reachableScope;
 
@@ -117,7 +121,7 @@ public final class RankingState {
         this.locators = locators;
         id = entry.id();
         this.entry = entry;
-        lateAdoptions = new LateAdoptions(entry.absentWatermarks());
+        lateAdoptions = new LateAdoptions(entry);
         table = new SiteTable(this);
         allScope = RankingScope.createEmpty(table);
         reachableScope = allScope;
@@ -136,9 +140,17 @@ public final class RankingState {
         return needsVerification;
     }
 
-    long getCreatedAtMs() {
-        return entry.createdAtMs();
-    }
+    long getCountedFromMs() {
+return entry.countedFromMs();
+}
+
+/** Returns null if the ranking has no backfill. */
+public @Nullable BackfillProgress getBackfillProgress() {
+if (backfillProgress == null && entry.hasBackfill()) {
+backfillProgress = BackfillProgress.compute(entry, this);
+}
+return backfillProgress;
+}
 
     boolean isGlobal() {
         return entry.definition().siteLabels().isEmpty();
@@ -188,11 +200,13 @@ public final class RankingState {
     /** Call after a change of {@code site} or its record. */
     void markChanged(RankedSite site) {
         table.markChanged(site);
-    }
+backfillProgress = null;
+}
 
     /** Call after a change of any number of sites. */
     void markAllChanged() {
         table.markAllChanged();
+backfillProgress = null;
     }
 
     /** Derives what a snapshot omits. */
@@ -226,11 +240,21 @@ public final class RankingState {
         next.retainEntries();
         getVerifier().putCertificate(site.getId(), next);
         site.certificate.releaseEntries();
-        site.certificate = next;
+        Coverage previous = site.certificate.coverage();
+site.certificate = next;
         table.markReported(site);
+if (!(previous.gaps().isEmpty() && next.coverage().gaps().isEmpty()) && !hasSameGap(previous, next.coverage())) {
+markChanged(site);
+} else if (site.sequence == 0) {
+backfillProgress = null;
+}
     }
 
-    /** Adds the site without a certificate, in place of any with its id. */
+    private static boolean hasSameGap(Coverage first, Coverage second) {
+return first.gaps().equals(second.gaps()) && first.first() == second.first() && first.lacksInput() == second.lacksInput() && first.windowStartMs() == second.windowStartMs();
+}
+
+/** Adds the site without a certificate, in place of any with its id. */
     RankedSite addSite(SiteRecord site) {
         markAllChanged();
         RankedSite ranked = new RankedSite(site, this);

@@ -374,7 +374,7 @@ public final class ReplicatedState {
                 || command instanceof DeleteRanking
                 || command instanceof Command.UpdateQueries
                 || command instanceof UpdatePeriods) {
-            return applyCatalogChange(command, stamp.epochMs());
+            return applyCatalogChange(command, stamp);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
         SiteRecord site = sites.find(siteId);
@@ -384,7 +384,8 @@ public final class ReplicatedState {
         return command instanceof Reset reset ? sites.reset(site, reset.discardsReports()) : sites.retire(site);
     }
 
-    private @Nullable String applyCatalogChange(Command command, long createdAtMs) {
+    private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
+long createdAtMs = stamp.epochMs();
         if (clusterId == 0) {
             return "the cluster is not initialized: run 'edgetopk init'";
         } else if (rollbackCheck.isWithholding()) {
@@ -402,7 +403,7 @@ public final class ReplicatedState {
             return refusal;
         }
         return command instanceof PutRanking put
-                ? rankings.putRanking(put, sites.versionEra, createdAtMs, sites.getAll())
+                ? rankings.putRanking(put, sites.versionEra, createdAtMs, clock.confirmsTime(stamp), sites.getAll())
                 : rankings.deleteRanking(((DeleteRanking) command).name(), sites.versionEra);
     }
 

@@ -7,7 +7,7 @@ import io.edgetopk.protocol.ranking.SiteEntry;
 /**
  * What an answer shows of a site's present state in one ranking, whatever the age of its proof. See {@link Answer.Site}.
  *
- * @param lostBeforeMs {@link SiteEntry#NO_LOSS} unless it follows the ranking's creation
+ * @param lostBeforeMs {@link SiteEntry#NO_LOSS} unless it follows the time from which the ranking counts
  */
 record SiteFlags(
         boolean isReachable,
@@ -33,12 +33,17 @@ record SiteFlags(
                 isSelected && site.forked,
                 isSelected ? site.status.clockOffsetMs() : 0,
                 state == SiteState.RETIRED ? 0 : site.status.laggingSenders(),
-                ranking.lateAdoptions.getGap(site.id),
-                site.lostBeforeMs > ranking.getCreatedAtMs() ? site.lostBeforeMs : SiteEntry.NO_LOSS);
+                ranked.findGap(),
+                site.lostBeforeMs > ranking.getCountedFromMs() ? site.lostBeforeMs : SiteEntry.NO_LOSS);
         return flags.equals(NORMAL) ? NORMAL : flags;
     }
 
-    static SiteFlags of(Answer.Site site) {
+    /** Returns true if an answer from {@code first} and {@code windowStartMs} on shows none of these flags. */
+boolean areHiddenAt(long first, long windowStartMs) {
+return gap.findFirst(first, windowStartMs) == LateAdoptions.NO_GAP && NORMAL.equals(new SiteFlags(isReachable, state, isForked, clockOffsetMs, laggingSenders, NORMAL.gap, lostBeforeMs));
+}
+
+static SiteFlags of(Answer.Site site) {
         var flags = new SiteFlags(
                 site.reachable(),
                 site.state(),

@@ -18,7 +18,7 @@ final class ColdCount {
     /** The pane, the count and its unsealed part, by ascending pane. */
     private final LongArrayList parts = new LongArrayList(VALUES_PER_PANE);
 
-    /** The cut that lacks the unsealed parts. Later cuts include them. */
+    /** The {@link CutScope#revision} of the cut that lacks the unsealed parts. Later cuts include them. */
     private final long cutWatermark;
 
     ColdCount(long cutWatermark) {
@@ -93,7 +93,7 @@ final class ColdCount {
         long sum = 0;
         for (int index = 0; index < parts.size(); index += VALUES_PER_PANE) {
             if (scope.includesPane(parts.getLong(index))) {
-                sum += parts.getLong(index + 1) - getUnsealed(index, scope.watermark());
+                sum += parts.getLong(index + 1) - getUnsealed(index, scope.revision());
             }
         }
         return sum;

@@ -9,10 +9,11 @@ import java.util.Set;
  * <p>A pane is named by its start time, which is a whole second, and 0 in a ranking over all time. The counts that a
  * merge adds to it are a pane of their own, named by that time plus the number of the attempt.
  *
+ * @param revision the watermark plus the steps of backfills, which add counts without a position. Deltas and runs compare with this.
  * @param endPane exclusive; only the cut of a closing period has an end
  * @param mergedPanes those of the merges that are committed
  */
-record CutScope(long watermark, long firstPane, long endPane, Set<Long> mergedPanes) {
+record CutScope(long watermark, long revision, long firstPane, long endPane, Set<Long> mergedPanes) {
     boolean includesPane(long pane) {
         return pane >= firstPane && pane < endPane && (!isFromMerge(pane) || mergedPanes.contains(pane));
     }
@@ -22,6 +23,6 @@ record CutScope(long watermark, long firstPane, long endPane, Set<Long> mergedPa
     }
 
     boolean includesDelta(long pane, Delta delta) {
-        return delta.getWatermark() <= watermark && includesPane(pane);
+        return delta.getWatermark() <= revision && includesPane(pane);
     }
 }

@@ -40,7 +40,7 @@ public final class ProjectionBuffer {
 
     private final Map<List<Pane>, Integer> targetIndexes = new HashMap<>();
 
-    /** The log position of the latest batch with an event in {@link #buffer}. */
+    /** The {@link CutScope#revision} of the latest event in {@link #buffer}. */
     private long watermark;
 
     private int capacity = DEFAULT_CAPACITY;
@@ -67,10 +67,10 @@ public final class ProjectionBuffer {
         });
     }
 
-    /** Counts the events from {@code start} to before {@code end}, of the batch that ends at {@code batchWatermark}. */
+    /** Counts the events from {@code start} to before {@code end}, which cuts include from {@code revision} on. */
     public void addEvents(
-            long batchWatermark, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
-        watermark = batchWatermark;
+            long revision, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
+        watermark = revision;
         for (int index = start; index < end; ) {
             int count = Math.min(end - index, capacity - buffer.getSize());
             buffer.addEvents(targetIndex, ids, weights, index, count);

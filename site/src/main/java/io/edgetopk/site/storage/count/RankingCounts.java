@@ -163,7 +163,47 @@ public final class RankingCounts {
         totals.closePane(pane, watermark);
     }
 
-    /** Makes the ranking count no event after {@code watermark}. */
+    /** Returns the position of the first event that the ranking counts. */
+public long getFirst() {
+return totals.getFirst();
+}
+
+public void startBackfill(BackfillState state) {
+totals.startBackfill(state);
+}
+
+/** Call before the events of the positions from {@code first} on are added. None before it is later than {@code priorTimeMs}. */
+public void lowerFirst(long first, long priorTimeMs) {
+
+totals.lowerFirst(first, priorTimeMs);
+}
+
+/** See {@link RankingTotals#needsBackfill}. */
+public boolean needsBackfill() {
+return !closed && totals.needsBackfill();
+}
+
+/** Returns the earliest time that a ranking with a backfill still wants. */
+public long getBackfillStartMs() {
+return totals.getBackfillStartMs();
+}
+
+/** See {@link BackfillState#priorTimeMs}. */
+public long getPriorTimeMs() {
+return totals.getPriorTimeMs();
+}
+
+/** Returns true if the ranking can count {@code weight} more, in any of its panes. */
+public boolean canAddWeight(long weight) {
+return !isStopped() && !totals.hasClosedPane() && getTotal() + weight <= Coverage.MAX_PROGRESS;
+}
+
+/** Ends the backfill until the next start. The cuts then state that their gap remains. */
+public void markBackfillFailed() {
+totals.markBackfillFailed();
+}
+
+/** Makes the ranking count no event after {@code watermark}. */
     public void stopAt(long watermark) {
         buffer.flush(); // A later delta would have a watermark that no cut of this ranking reaches.
         totals.stopAt(watermark);
@@ -177,11 +217,11 @@ public final class RankingCounts {
     }
 
     /** Replaces the latest cut. It only lists the new deltas: the cut's first query sums them. */
-    public synchronized Cut sealCut(long watermark) {
+    public synchronized Cut sealCut(long watermark, long backfillStepCount) {
         buffer.flush();
         droppedPanes.forEach(pane -> removePanes(pane, pane + 1));
         droppedPanes.clear();
-        CutScope next = totals.createScope(watermark);
+        CutScope next = totals.createScope(watermark, backfillStepCount);
         if (!next.equals(scope)) {
             hasUnlistedGrowth |= scope != null && scope.endPane() != next.endPane();
             Map<TableCounts, List<Delta>> added = new LinkedHashMap<>();
@@ -431,7 +471,7 @@ public final class RankingCounts {
 
     /** Before the first cut every delta counts as sealed, because that cut will include them all. */
     private long getCutWatermark() {
-        return scope == null ? Long.MAX_VALUE : scope.watermark();
+        return scope == null ? Long.MAX_VALUE : scope.revision();
     }
 
     private List<TableCounts> listTables() {

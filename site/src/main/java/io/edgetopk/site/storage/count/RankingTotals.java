@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage.count;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import io.edgetopk.importer.OldSiteData;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
@@ -30,7 +32,7 @@ public final class RankingTotals {
     private static final int MERGE_SPANS_PER_WINDOW = 8;
 
     private RankingDefinition definition;
-    private final long first;
+    private long first;
     private final NavigableMap<Long, Long> paneTotals = new TreeMap<>();
     /** The panes of committed merges. Those of another are staged. See {@link CutScope}. */
     private final NavigableSet<Long> mergedPanes = new TreeSet<>();
@@ -41,7 +43,12 @@ public final class RankingTotals {
     private final List<Coverage.MergedLog> mergedLogs = new ArrayList<>();
     private EventCounts eventCounts = EventCounts.ZERO;
     private WindowDamage damage = WindowDamage.NONE;
-    private long progress;
+    private @Nullable BackfillState backfill;
+
+/** True if this process cannot continue the backfill. It is not stored, because the next one finds that again. */
+private boolean hasBackfillFailed;
+
+private long progress;
 
     /** The sum of the panes that are not staged. */
     private long total;
@@ -72,7 +79,8 @@ public final class RankingTotals {
         for (int count = totals.isClosing() ? input.readVarintAsInt() : 0; count > 0; count--) {
             totals.closedWatermarks.put(input.readVarint(), input.readVarint());
         }
-        totals.total = totals.sumCountedPanes(totals.paneTotals);
+        totals.backfill = formatVersion >= 4 && input.readVarint() != 0 ? BackfillState.readFrom(input) : null;
+totals.total = totals.sumCountedPanes(totals.paneTotals);
         return totals;
     }
 
@@ -117,6 +125,10 @@ public final class RankingTotals {
                 output.writeVarint(watermark);
             });
         }
+output.writeVarint(backfill == null ? 0 : 1);
+if (backfill != null) {
+backfill.writeTo(output);
+}
     }
 
     RankingDefinition getDefinition() {
@@ -159,8 +171,39 @@ public final class RankingTotals {
     }
 
     WindowDamage getDamage() {
-        return damage;
-    }
+return backfill == null ? damage : damage.add(backfill.getRemainingDamage(), firstPane);
+}
+
+void startBackfill(BackfillState state) {
+backfill = state;
+}
+
+void lowerFirst(long newFirst, long priorTimeMs) {
+first = newFirst;
+backfill = requireNonNull(backfill).withPriorTime(priorTimeMs);
+}
+
+void markBackfillFailed() {
+hasBackfillFailed = true;
+}
+
+/** Returns true if positions before {@link #getFirst} can have events that the backfill should add. */
+boolean needsBackfill() {
+return backfill != null && !hasBackfillFailed && first > 1 && backfill.priorTimeMs() >= getBackfillStartMs();
+}
+
+long getBackfillStartMs() {
+long startMs = definition.window() instanceof Window.Closing closing ? closing.startMs() : firstPane;
+return Math.max(startMs, requireNonNull(backfill).fromMs());
+}
+
+long getPriorTimeMs() {
+return requireNonNull(backfill).priorTimeMs();
+}
+
+boolean hasClosedPane() {
+return !closedWatermarks.isEmpty();
+}
 
     List<Coverage.MergedLog> getMergedLogs() {
         return List.copyOf(mergedLogs);
@@ -209,7 +252,7 @@ public final class RankingTotals {
                 > Math.max(correction.latestTimeMs(), Math.max(correction.untilMs(), damage.mistimedUntilMs()))) {
             return Optional.of(new WindowDamage(0, newestPane, 0));
         }
-        return correction.untilMs() == 0 || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch)
+        return correction.untilMs() == 0 || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch && backfill == null)
                 ? Optional.empty()
                 : Optional.of(new WindowDamage(Math.max(0, correction.fromMs()), correction.untilMs(), 0));
     }
@@ -274,19 +317,22 @@ public final class RankingTotals {
     }
 
     /** The window of a closing period moves to its start when the grace has ended. Before that, a cut is empty. */
-    CutScope createScope(long logWatermark) {
+    CutScope createScope(long logWatermark, long backfillStepCount) {
         long endPane = Long.MAX_VALUE;
         if (definition.window() instanceof Window.Closing closing) {
             endPane = firstPane == closing.startMs() ? closing.getEndMs() : firstPane;
         }
-        return new CutScope(stoppedWatermark.orElse(logWatermark), firstPane, endPane, Set.copyOf(mergedPanes));
+        long watermark = stoppedWatermark.orElse(logWatermark);
+return new CutScope(watermark, watermark + backfillStepCount, firstPane, endPane, Set.copyOf(mergedPanes));
     }
 
     Coverage createCoverage(CutScope scope) {
-        Window window = definition.window();
-        if (window instanceof Window.Closing closing) {
-            return createClosingCoverage(scope, closing);
-        }
+Coverage coverage = definition.window() instanceof Window.Closing closing ? createClosingCoverage(scope, closing) : createLiveCoverage(scope);
+return backfill == null ? coverage : coverage.withGaps(List.of(new Coverage.Gap(1, first - 1, backfill.priorTimeMs())));
+}
+
+private Coverage createLiveCoverage(CutScope scope) {
+Window window = definition.window();
         long startMs = window.isAllTime() ? Coverage.NO_WINDOW : firstPane;
         long endMs = window.isAllTime() || paneTotals.isEmpty() ? startMs : window.getPaneEndMs(paneTotals.lastKey());
         boolean hasOverflow = damage.hasOverflowAt(firstPane);
@@ -299,8 +345,7 @@ public final class RankingTotals {
                 definition.projection().weightField() != null,
                 isStopped() || hasOverflow,
                 startMs,
-                hasOverflow ? Math.max(endMs, damage.overflowEndMs()) : endMs,
-                List.copyOf(mergedLogs));
+                hasOverflow ? Math.max(endMs, damage.overflowEndMs()) : endMs, List.copyOf(mergedLogs), hasBackfillFailed);
     }
 
     /** Returns which counts a merge of runs must keep. */
@@ -321,9 +366,9 @@ public final class RankingTotals {
         boolean isReported = scope.firstPane() < scope.endPane();
         long endMs = closing.getEndMs();
         // A fast clock can close the pane before the grace ends. A merge does not transfer its log's closed panes.
-        boolean mayHaveClosedEarly = damage.isMistimedAt(closing.getGraceEndMs())
+        boolean mayHaveClosedEarly = getDamage().isMistimedAt(closing.getGraceEndMs())
                 && (isPaneClosed(closing.startMs()) || !mergedLogs.isEmpty());
-        if (damage.isMistimedAt(closing.startMs()) || damage.isMistimedAt(endMs) || mayHaveClosedEarly) {
+        if (getDamage().isMistimedAt(closing.startMs()) || getDamage().isMistimedAt(endMs) || mayHaveClosedEarly) {
             endMs = closing.getPaneEndMs(endMs); // Some events may be missing, or belong to another period.
         }
         return new Coverage(

@@ -1,5 +1,7 @@
 package io.edgetopk.site.storage.retained;
 
+import io.edgetopk.site.storage.table.PaneCounts;
+import io.edgetopk.site.storage.EventBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.Key;
@@ -21,22 +23,23 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one query to blocks, with the code that applies a ranking to a parsed record. What depends on one field alone is computed once for
+ * Applies one query or backfill to blocks, with the code that applies a ranking to a parsed record. What depends on one field alone is computed once for
  * each of its values in the block. Not thread-safe.
  */
 final class BlockCounter {
     private static final long UNKNOWN = Long.MIN_VALUE;
-    private static final int[] ALL_ROWS =
+    private static final int INVALID_KEY = -1;
+private static final int[] ALL_ROWS =
             IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
 
-    /** A function of some fields of {@link #record}: a record's weight, or a negative value if the query leaves it out. */
+    /** A function of some fields of {@link #record}: a record's weight, or a negative constant of {@link EventBatch}. */
     private record Step(List<String> fieldNames, LongSupplier function) {}
 
     /** A match of one field, which needs only the code of its value. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Lookup(String fieldName, byte[] value, int hash) {}
 
-    private final Window.Past window;
+    
     private final RecordProjection projection;
     private final List<String> fieldNames;
     private final ParsedRecord record;
@@ -48,23 +51,26 @@ final class BlockCounter {
     private final int[] rows = new int[BlockBuilder.MAX_ROWS];
     private final long[] weights = new long[BlockBuilder.MAX_ROWS];
     private final long[] valuesByCode = new long[BlockBuilder.MAX_ROWS + 1];
-    /** The rows that remain are the first of {@link #rows}. */
+    /** By row. It is valid only if the times of the block were needed. */
+private final long[] timesMs = new long[BlockBuilder.MAX_ROWS];
+
+/** The rows that remain are the first of {@link #rows}. */
     private int rowCount;
 
     BlockCounter(RankingDefinition query, KeyHasher hasher) {
-        window = (Window.Past) query.window();
+        
         projection = query.projection();
         fieldNames = query.listFieldNames();
         record = new ParsedRecord(fieldNames);
         record.clear(/* isAsciiLine= */ false);
         rankedKey = new JoinedKey(projection.keyFields(), projection.separator());
-        for (KeyMatch match : window.matches()) {
+        for (KeyMatch match : query.window() instanceof Window.Past past ? past.matches() : List.<KeyMatch>of()) {
             byte[] expected = match.key().toByteArray();
             if (match.keyFields().size() == 1) {
                 lookups.add(new Lookup(match.keyFields().get(0), expected, hasher.computeHash(expected)));
             } else {
                 var key = new JoinedKey(match.keyFields(), match.separator());
-                steps.add(new Step(match.keyFields(), () -> key.isEqualTo(expected) ? 1 : -1));
+                steps.add(new Step(match.keyFields(), () -> key.isEqualTo(expected) ? 1 : EventBatch.FILTERED));
             }
         }
         for (Condition condition : projection.conditions()) {
@@ -80,26 +86,85 @@ final class BlockCounter {
     }
 
     /**
-     * Counts the first {@code validRowCount} rows of {@code block}, and returns their total weight.
+     * Counts those of the first {@code validRowCount} rows of {@code block} that are in {@code window}, and returns their total weight.
      *
      * @throws IOException if a column is damaged, before anything is counted
      */
-    long countBlock(SegmentReader.Block block, int validRowCount, KeySink sink) throws IOException {
-        selectTimes(block, validRowCount);
-        for (Lookup lookup : lookups) {
+    long countBlock(SegmentReader.Block block, int validRowCount, Window.Past window, KeySink sink) throws IOException {
+BlockHeader header = block.getHeader();
+boolean isInside = header.minTimeMs() >= window.fromMs() && header.maxTimeMs() < window.toMs();
+selectRows(block, validRowCount, !isInside, window.fromMs(), window.toMs());
+return rowCount == 0 ? 0 : addKeys(new Fields(block, projection.keyFields()), sink);
+}
+
+/**
+* Adds the rows of {@code block} that precede {@code step} to it, from the last one on until it is full.
+*
+* @throws IOException if a column is damaged, before anything is added
+*/
+void extendStep(SegmentReader.Block block, BackfillScan.Bounds bounds, BackfillStep step) throws IOException {
+BlockHeader header = block.getHeader();
+Window window = bounds.window();
+long pane = Math.max(0, window.getPaneStartMs(header.maxTimeMs()));
+long paneEndMs = window.getPaneEndMs(header.maxTimeMs());
+boolean needsTimes = header.minTimeMs() < Math.max(pane, bounds.windowStartMs());
+selectRows(block, (int) (step.getFirst() - header.first()), needsTimes, bounds.windowStartMs(), Long.MAX_VALUE);
+Fields fields = new Fields(block, rowCount == 0 ? List.of() : projection.keyFields());
+// The latest entry of each value, so that a value in one pane is one entry.
+long[] entriesByCode = valuesByCode;
+char[] codes = fields.columns.length == 1 ? fields.columns[0].getCodes() : null;
+Arrays.fill(entriesByCode, 0, codes == null ? 0 : fields.columns[0].getCodeCount(), UNKNOWN);
+PaneCounts counts = step.getCounts();
+for (int index = rowCount - 1; index >= 0; index--) {
+int row = rows[index];
+if (needsTimes && (timesMs[row] < pane || timesMs[row] >= paneEndMs)) {
+pane = Math.max(0, window.getPaneStartMs(timesMs[row]));
+paneEndMs = window.getPaneEndMs(timesMs[row]);
+}
+long entry = codes == null ? UNKNOWN : entriesByCode[codes[row]];
+long weight = weights[index];
+if (weight >= 0 && entry >= 0 && counts.getPane((int) entry) == pane) {
+counts.increaseCount((int) entry, weight);
+step.recordCounted(weight);
+continue;
+} else if (step.isFull()) {
+step.lowerFirst(header.first() + row + 1, Long.MAX_VALUE);
+return;
+}
+fields.loadRow(row);
+int length = weight < 0 ? INVALID_KEY : rankedKey.build();
+if (length == INVALID_KEY) {
+step.recordSkipped();
+continue;
+}
+step.recordCounted(weight);
+if (weight > 0) {
+entry = counts.addEntry(rankedKey.bytes, 0, length, pane, weight);
+entriesByCode[codes == null ? 0 : codes[row]] = entry;
+}
+}
+step.lowerFirst(header.first(), header.priorTimeMs());
+}
+
+/** Keeps the rows that no condition filters and, with {@code needsTimes}, whose time is in {@code [fromMs, toMs)}. A skipped row has a negative weight. */
+private void selectRows(SegmentReader.Block block, int validRowCount, boolean needsTimes, long fromMs, long toMs) throws IOException {
+if (needsTimes) {
+selectTimes(block, validRowCount, fromMs, toMs);
+} else {
+System.arraycopy(ALL_ROWS, 0, rows, 0, validRowCount);
+rowCount = validRowCount;
+}
+for (Lookup lookup : lookups) {
             if (rowCount > 0) {
                 applyLookup(lookup, block.readColumn(lookup.fieldName()));
             }
         }
-        if (steps.isEmpty()) {
-            Arrays.fill(weights, 0, rowCount, 1);
-        }
+        Arrays.fill(weights, 0, rowCount, 1);
         for (Step step : steps) {
             if (rowCount > 0) {
                 applyStep(step, new Fields(block, step.fieldNames()));
-            }
-        }
-        return rowCount == 0 ? 0 : addKeys(new Fields(block, projection.keyFields()), sink);
+}
+}
     }
 
     private void addFilterStep(String fieldName, List<Condition> conditions, @Nullable String weightField) {
@@ -107,21 +172,15 @@ final class BlockCounter {
         steps.add(new Step(List.of(fieldName), new RecordFilter(part, record)::computeWeight));
     }
 
-    private void selectTimes(SegmentReader.Block block, int validRowCount) throws IOException {
-        BlockHeader header = block.getHeader();
-        boolean isInside = header.minTimeMs() >= window.fromMs() && header.maxTimeMs() < window.toMs();
-        if (isInside) {
-            System.arraycopy(ALL_ROWS, 0, rows, 0, validRowCount);
-            rowCount = validRowCount;
-            return;
-        }
+    private void selectTimes(SegmentReader.Block block, int validRowCount, long fromMs, long toMs) throws IOException {
         ByteReader deltas = block.readTimeDeltas();
         long timeMs = 0;
         int count = 0;
         for (int row = 0; row < validRowCount; row++) {
             timeMs += deltas.readSignedVarint();
-            rows[count] = row;
-            count += timeMs >= window.fromMs() && timeMs < window.toMs() ? 1 : 0;
+            timesMs[row] = timeMs;
+rows[count] = row;
+count += timeMs >= fromMs && timeMs < toMs ? 1 : 0;
         }
         rowCount = count;
     }
@@ -157,8 +216,8 @@ final class BlockCounter {
                 }
             }
             rows[count] = row;
-            weights[count] = weight;
-            count += weight > 0 ? 1 : 0;
+            weights[count] = weights[index] < 0 ? EventBatch.SKIPPED : weight;
+count += weight == EventBatch.FILTERED ? 0 : 1;
         }
         rowCount = count;
     }
@@ -168,7 +227,7 @@ final class BlockCounter {
         if (fields.columns.length > 1) {
             for (int index = 0; index < rowCount; index++) {
                 fields.loadRow(rows[index]);
-                total += rankedKey.addTo(sink, weights[index]);
+                total += weights[index] > 0 ? rankedKey.addTo(sink, weights[index]) : 0;
             }
             return total;
         }
@@ -176,7 +235,7 @@ final class BlockCounter {
         char[] codes = column.getCodes();
         Arrays.fill(valuesByCode, 0, column.getCodeCount(), 0);
         for (int index = 0; index < rowCount; index++) {
-            valuesByCode[codes[rows[index]]] += weights[index];
+            valuesByCode[codes[rows[index]]] += Math.max(0, weights[index]);
         }
         for (int code = 0; code < column.getCodeCount(); code++) {
             if (valuesByCode[code] > 0) {
@@ -230,16 +289,22 @@ final class BlockCounter {
             return Arrays.equals(bytes, 0, expected.length, expected, 0, expected.length);
         }
 
-        /** Returns {@code weight}, or 0 if the record has no valid key. */
-        long addTo(KeySink sink, long weight) {
-            int length = record.getJoinedLength(indexes, separator.length);
-            if (length < 1 || length > bytes.length) {
-                return 0;
-            }
-            record.copyJoined(indexes, separator, bytes, 0);
-            if (record.validateKey(bytes, 0, length) != null) {
-                return 0;
-            }
+        /** Writes the key to {@link #bytes}, and returns its length or {@link #INVALID_KEY}. */
+int build() {
+int length = record.getJoinedLength(indexes, separator.length);
+if (length < 1 || length > bytes.length) {
+return INVALID_KEY;
+}
+record.copyJoined(indexes, separator, bytes, 0);
+return record.validateKey(bytes, 0, length) == null ? length : INVALID_KEY;
+}
+
+/** Returns {@code weight}, or 0 if the record has no valid key. */
+long addTo(KeySink sink, long weight) {
+int length = build();
+if (length == INVALID_KEY) {
+return 0;
+}
             sink.addWeight(bytes, 0, length, weight);
             return weight;
         }

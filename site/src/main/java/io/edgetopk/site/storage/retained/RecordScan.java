@@ -124,7 +124,7 @@ final class RecordScan implements Closeable {
         cpuLock.lock();
         try {
             return block.hasFields(counter.getFieldNames())
-                    ? OptionalLong.of(counter.countBlock(block, rowCount, sink))
+                    ? OptionalLong.of(counter.countBlock(block, rowCount, window, sink))
                     : OptionalLong.empty();
         } catch (IOException damaged) {
             return OptionalLong.empty();

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.retained;
 
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Cut;
@@ -112,7 +113,12 @@ public final class RetainedRecords implements Closeable {
                 : QueryCut.createPending(query.scan, entry.definition(), hasher);
     }
 
-    /** Call about once a second. See {@link RecordStore#maintain}. */
+    /** Opens the records that can have a time from {@code fromMs} on, in the background. The caller closes the result. */
+public BackfillScan startBackfillScan(RankingDefinition ranking, long fromMs) {
+return new BackfillScan(directory.startTask(() -> store.openSegments(fromMs)), ranking, hasher, cpuLock);
+}
+
+/** Call about once a second. See {@link RecordStore#maintain}. */
     public void maintain(long nowMs, long reservedBytes, boolean isLogBlocked) {
         if (isInUse()) {
             store.maintain(nowMs, reservedBytes, isLogBlocked);

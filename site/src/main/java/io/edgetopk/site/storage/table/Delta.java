@@ -32,7 +32,7 @@ public final class Delta {
         return entryCount;
     }
 
-    /** Returns the watermark from which on a cut includes the delta. No cut includes only a part of it. */
+    /** Returns the watermark, plus the steps of backfills, from which on a cut includes the delta. No cut includes only a part of it. */
     public long getWatermark() {
         return watermark;
     }
