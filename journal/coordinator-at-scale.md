@@ -37,3 +37,7 @@ This scales the third run linearly, which nothing has confirmed. Its 4,000 sites
 | Links of a replica | 4,000 | 40,000, which is the limit |
 
 Frames are parsed, and proofs published, on one thread, so more cores would not suffice. The limit of 16,000 sites refuses that size. It needs regional aggregators.
+
+## The second question
+
+Why does a failover at 4,000 sites take 48 s, and why do 100 rankings never become live? The runs above have no profile of a follower, of the whole failover, or of the load on the sites' machines.

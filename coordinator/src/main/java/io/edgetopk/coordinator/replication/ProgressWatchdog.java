@@ -1,6 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
-/** Fails a replica that stays behind a known leader without applying an entry, so that its supervisor restarts it. */
+/** Fails a replica that stays behind a known leader, or its own commit index, without applying an entry, so that its supervisor restarts it. */
 final class ProgressWatchdog {
     /** Longer than the restoration of the largest snapshot, or the transfer of one chunk. */
     static final long STALL_TIMEOUT_MS = 60_000;
@@ -63,7 +63,7 @@ final class ProgressWatchdog {
         if (stalledMs >= STALL_TIMEOUT_MS) {
             throw new IllegalStateException(
                     "the replica has stayed at appliedIndex=" + appliedIndex + " for " + stalledMs
-                            + " ms while the leader is at index " + expectedIndex
+                            + " ms while the group has committed index " + expectedIndex
                             + ": restart it, with an empty data directory if this repeats");
         }
     }

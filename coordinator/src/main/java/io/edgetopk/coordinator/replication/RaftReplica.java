@@ -540,7 +540,8 @@ public final class RaftReplica implements Closeable {
         Leadership current = getLeadership();
         String leaderId = current.leaderId();
         if (leaderId == null || findNoLeaderReason(current).isPresent()) {
-            return -1;
+            // An elected replica is no known leader until it has applied its first entry.
+            return role.findDiskFault().isPresent() ? -1 : node.getCommitIndex();
         }
         if (current.isSelf()) {
             return node.getLastEntry().index();

@@ -8,11 +8,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows the replica's role, and corrects it where Ratis does not: it starts and pauses elections, and steps down on a
- * full or stalled disk, or if its entries reach no follower. It polls, because Ratis has no callback for a follower's loss of its leader.
+ * full or stalled disk, if its entries reach no follower, or if it has stopped applying them. It polls, because Ratis has no callback for a follower's loss of its leader.
  */
 final class RoleMonitor {
     /** Adds about 1% to a failover. */
     static final long POLL_INTERVAL_MS = 10;
+
+    /** A stalled replica can have the longest log, and its heartbeats would prevent another election. */
+    private static final long APPLY_STALL_TIMEOUT_MS = 10_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(RoleMonitor.class);
 
@@ -22,6 +25,7 @@ final class RoleMonitor {
     private final DiskSpaceMonitor diskSpace;
     private final LogSyncMonitor logSync = new LogSyncMonitor();
     private final CommitStallMonitor commitStall;
+    private final StallTimer applyStall = new StallTimer();
     private final BiConsumer<Leadership, Leadership> onChange;
     private final SilenceDetector silenceDetector;
     private final Runnable onSuspicion;
@@ -79,7 +83,12 @@ final class RoleMonitor {
                 node.getLastEntry().index(),
                 leadership.isSelf() && node.getMembership().current().size() > 1,
                 MonotonicClock.getNowMs());
+        long applyStallMs =
+                applyStall.measureStallMs(node.getAppliedIndex(), node.getCommitIndex(), MonotonicClock.getNowMs());
+        boolean hasStoppedApplying = applyStallMs >= APPLY_STALL_TIMEOUT_MS
+                && node.getMembership().current().size() > 1;
         Optional<String> stepDownReason = findDiskFault()
+                .or(() -> hasStoppedApplying ? Optional.of("applies no committed entry") : Optional.empty())
                 .or(() -> commitStall.mustNotLead(MonotonicClock.getNowMs())
                         ? Optional.of("cannot send its entries")
                         : Optional.empty());

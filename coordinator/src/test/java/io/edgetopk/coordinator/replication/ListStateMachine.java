@@ -19,9 +19,11 @@ final class ListStateMachine implements ReplicatedStateMachine {
     volatile boolean hasOldLog;
     volatile long barrierDurationMs;
     volatile Runnable restoreListener = () -> {};
+    volatile Runnable applyListener = () -> {};
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
+        applyListener.run();
         String value = new String(command, UTF_8);
         if (values.contains(value)) {
             return Optional.of("duplicate " + value);
