@@ -39,7 +39,7 @@ final class RunChecker {
     private final Map<String, DelayRecorder> delays = new HashMap<>();
     private final Map<String, Long> firstLiveEpochMs = new HashMap<>();
     private long connectedEpochMs;
-    private long repeatedUntilEpochMs;
+    private long repeatedUntilEpochMs = Long.MAX_VALUE;
     private long checkedCount;
 
     /** @throws RuntimeException if an answer is wrong */
@@ -110,11 +110,11 @@ final class RunChecker {
             if (cut.site() == CutRecorder.ALL_SITES) {
                 traffic.advanceSites(cut.epochMs(), thread -> thread / plan.threadsPerProcess() == processIndex);
                 connectedEpochMs = Math.max(connectedEpochMs, cut.epochMs());
+                repeatedUntilEpochMs = Math.min(repeatedUntilEpochMs, cut.epochMs());
             } else {
                 cutsByThread.get(cut.site() % plan.countThreads()).add(cut);
             }
         }
-        repeatedUntilEpochMs = connectedEpochMs;
     }
 
     private void repeatCutsUntil(long epochMs) {
