@@ -129,6 +129,12 @@
         <artifactId>edgetopk-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <!-- Ratis 3.3.1 selects 1.1.0, whose copy of Netty lacks security fixes in TLS and HTTP/2. -->
+      <dependency>
+        <groupId>org.apache.ratis</groupId>
+        <artifactId>ratis-thirdparty-misc</artifactId>
+        <version>1.1.2</version>
+      </dependency>
       <dependency>
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-compress</artifactId>

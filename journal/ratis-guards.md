@@ -19,6 +19,20 @@ older one that stays on disk is an old disk, which the restart gate covers.
 
 For whatever is left, a replica that follows a leader but applies nothing for 60 s exits.
 
+## Four later reports
+
+Each was read in its upstream fix, and in the source of 3.3.1.
+
+| Fault | Effect here | Result |
+|---|---|---|
+| RATIS-2834: a transfer of leadership that fails at once stays pending | The leader refuses every write until an election, and keeps sending heartbeats. `replicas set` and a leader that no site reaches both transfer. It needs the request to the successor to fail before the next statement runs | `TransferGuard` clears it. `RaftReplicaTest` forces that order with a direct executor. Stepping down instead needs no reflection, but costs an election |
+| RATIS-2646: a leader steps down only some time after it has seen a higher term | None. It matters to Ratis's leases and reads, and `ReadIndex` asks a majority for its terms itself | No guard |
+| RATIS-2821: an append reads the follower's next index twice | An assertion rejects the inconsistent append before it is sent, and Ratis restarts that appender | No guard |
+| RATIS-2659: exceptions from a peer are deserialized without a filter | Needs a coordinator's key | `jdk.serialFilter` in `conf/jvm/coordinator.options` |
+
+`ratis-thirdparty-misc` is set to 1.1.2, with Netty 4.1.141 and gRPC 1.82.4 instead of 4.1.136 and 1.82.1. The guards that replace
+Ratis's behaviour are in `coordinator.replication.patch`, whose `package-info.java` lists their upstream issues.
+
 ## Options for RATIS-2644
 
 | Option | Outcome |

@@ -10,17 +10,17 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
-final class FileSync {
+public final class FileSync {
     private FileSync() {}
 
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }
     }
 
     /** Gives {@code file} its name once it is durable. Ratis's {@code AtomicFileOutputStream} does so also after a failed write. */
-    static void createFile(Path file, byte[] content) throws IOException {
+    public static void createFile(Path file, byte[] content) throws IOException {
         Path temporary = Files.write(Path.of(file + ".tmp"), content);
         syncPath(temporary);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
@@ -31,12 +31,12 @@ final class FileSync {
      * Writes the content of {@code file} over itself. After a failed sync, Linux keeps the pages readable but marks them
      * clean, so a later sync succeeds without writing them.
      */
-    static void rewriteFile(Path file) throws IOException {
+    public static void rewriteFile(Path file) throws IOException {
         Files.write(file, Files.readAllBytes(file), StandardOpenOption.WRITE);
     }
 
     /** Syncs {@code directory} and everything in it, if it exists. */
-    static void syncTree(Path directory) throws IOException {
+    public static void syncTree(Path directory) throws IOException {
         if (!Files.exists(directory)) {
             return;
         }
@@ -46,7 +46,7 @@ final class FileSync {
     }
 
     /** Lists {@code directory}, which can link to the root of a volume, and everything in it but {@code lost+found}. */
-    static List<Path> listTree(Path directory) throws IOException {
+    public static List<Path> listTree(Path directory) throws IOException {
         var paths = new ArrayList<>(List.of(directory));
         try (var children = Files.newDirectoryStream(directory, child -> !child.endsWith("lost+found"))) {
             for (Path child : children) {

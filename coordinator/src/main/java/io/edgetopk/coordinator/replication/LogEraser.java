@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.coordinator.replication.patch.LogSegments;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 

@@ -1,12 +1,16 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.coordinator.replication.patch.AppendGuard;
+import io.edgetopk.coordinator.replication.patch.MetadataFiles;
+import io.edgetopk.coordinator.replication.patch.PeerChannels;
+import io.edgetopk.coordinator.replication.patch.SnapshotFlowControl;
+import io.edgetopk.coordinator.replication.patch.TornLogTail;
+import io.edgetopk.coordinator.replication.patch.TransferGuard;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +67,6 @@ final class RaftNode implements Closeable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("edgetopk".getBytes(StandardCharsets.UTF_8)));
 
     private final ClientId clientId = ClientId.randomId();
-    private final List<Field> channelFields = resolveChannelFields();
     private final Map<String, String> configuredAddresses;
 
     /** Ratis keeps the first address that it learns for an id until the process ends, even after a removal. */
@@ -74,6 +77,8 @@ final class RaftNode implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionSwitch electionSwitch;
+    private final PeerChannels peerChannels;
+    private final TransferGuard transferGuard;
     private final Map<String, SnapshotFlowControl> snapshotTransfers;
 
     /** Ratis blocks a submitter until the entry is appended. One thread also keeps the stamps in log order. */
@@ -114,7 +119,9 @@ final class RaftNode implements Closeable {
                 .build();
         RatisConfiguration.extendAppendTimeout(server.getProperties());
         snapshotTransfers = SnapshotFlowControl.installInterceptors(getPeerClients(server), sendInterceptor);
+        peerChannels = new PeerChannels(getPeerClients(server));
         division = server.getDivision(GROUP_ID);
+        transferGuard = new TransferGuard(division);
         electionSwitch = new ElectionSwitch(division, this::submitElectionPause, settings.getRequestTimeoutMs());
     }
 
@@ -252,12 +259,13 @@ final class RaftNode implements Closeable {
     /** Completes when {@code peerId} leads instead of this replica. Commands are refused meanwhile. */
     CompletableFuture<CommitResult> transferLeadership(String peerId) {
         return submitRequest(() -> server.transferLeadershipAsync(new TransferLeadershipRequest(
-                clientId,
-                server.getId(),
-                GROUP_ID,
-                CallId.getAndIncrement(),
-                RaftPeerId.valueOf(peerId),
-                TRANSFER_TIMEOUT_MS)));
+                        clientId,
+                        server.getId(),
+                        GROUP_ID,
+                        CallId.getAndIncrement(),
+                        RaftPeerId.valueOf(peerId),
+                        TRANSFER_TIMEOUT_MS)))
+                .whenComplete((result, error) -> transferGuard.clearFinishedTransfer());
     }
 
     /** Returns whether this replica leads and {@code peerId} has answered an append within {@code maxAgeMs}. */
@@ -302,17 +310,7 @@ final class RaftNode implements Closeable {
      * and snapshots, and the second heartbeats. Blocks.
      */
     List<ManagedChannel> findChannels(String peerId) {
-        try {
-            Object peerClient = getPeerClients(server).getProxy(RaftPeerId.valueOf(peerId));
-            var channels = new ArrayList<ManagedChannel>();
-            for (Field field : channelFields) {
-                channels.add((ManagedChannel) field.get(peerClient));
-            }
-            return channels;
-        } catch (IOException | IllegalAccessException | RuntimeException e) {
-            LOG.debug("Ratis has no channels to replica {}", peerId, e);
-            return List.of();
-        }
+        return peerChannels.findChannels(peerId);
     }
 
     /** Drops Ratis's connections to a peer, which may be dead or in a reconnect backoff of minutes. Blocks. */
@@ -422,17 +420,6 @@ final class RaftNode implements Closeable {
 
     private static PeerProxyMap<?> getPeerClients(RaftServer server) {
         return ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
-    }
-
-    private static List<Field> resolveChannelFields() {
-        try {
-            Class<?> type = Class.forName("org.apache.ratis.grpc.server.GrpcServerProtocolClient");
-            Field[] fields = {type.getDeclaredField("channel"), type.getDeclaredField("hbChannel")};
-            Field.setAccessible(fields, true);
-            return List.of(fields);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("this version of Ratis keeps its gRPC channels elsewhere", e);
-        }
     }
 
     private static CommitResult toResult(RaftClientReply reply) {

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.coordinator.replication.patch.MetadataFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.apache.ratis.util.SizeInBytes;

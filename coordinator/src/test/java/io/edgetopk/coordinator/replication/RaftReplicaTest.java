@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,31 @@ class RaftReplicaTest {
         assertThatThrownBy(() -> group.startReplica("a"))
                 .isInstanceOf(IOException.class)
                 .hasStackTraceContaining("MD5");
+    }
+
+    /** RATIS-2834. With a direct executor, the request to the successor has failed before Ratis examines its result. */
+    @Test
+    void leaderCommitsAfterATransferThatFailsAtOnce() throws Exception {
+        group.setElectionTimeoutMs(1000);
+        group.startGroup("a", "b", "c");
+        String leaderId = group.awaitLeader();
+        String successorId = group.getOtherPeers(leaderId).get(0);
+        Object division = group.getNode(leaderId).getDivision();
+        Field executor = division.getClass().getDeclaredField("serverExecutor");
+        executor.setAccessible(true);
+        Object originalExecutor = executor.get(division);
+        executor.set(division, MoreExecutors.newDirectExecutorService());
+        group.refuseTransfers();
+
+        await().atMost(TestGroup.TIMEOUT)
+                .untilAsserted(() -> assertThat(group.getReplica(leaderId).transferLeadership(successorId))
+                        .failsWithin(TestGroup.TIMEOUT)
+                        .withThrowableThat()
+                        .withMessageContaining("transfers are refused"));
+        executor.set(division, originalExecutor);
+
+        assertThat(group.getReplica(leaderId).appendCommand("after".getBytes(UTF_8)))
+                .succeedsWithin(TestGroup.TIMEOUT);
     }
 
     @Test

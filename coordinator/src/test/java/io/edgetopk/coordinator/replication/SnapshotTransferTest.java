@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.edgetopk.coordinator.replication.patch.LogSegments;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

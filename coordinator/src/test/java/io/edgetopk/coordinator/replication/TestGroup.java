@@ -33,6 +33,7 @@ import java.util.function.BiConsumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -62,6 +63,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<List<String>, Connection> voteConnections = new ConcurrentHashMap<>();
     private final Set<Connection> droppedConnections = ConcurrentHashMap.newKeySet();
     private volatile BiConsumer<String, AppendEntriesRequestProto> appendListener = (targetId, append) -> {};
+    private volatile boolean refusesTransfers;
     private int electionTimeoutMs = ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS;
     private long snapshotThresholdBytes = ReplicaSettings.DEFAULT_SNAPSHOT_THRESHOLD_BYTES;
     private List<String> peerIds = List.of();
@@ -217,6 +219,11 @@ final class TestGroup implements AutoCloseable {
     /** Calls {@link #blockAppends} when an uncommitted joint membership is sent to {@code target}, which does not receive it. */
     void blockAppendsAtChange(String target) {
         changeBlockedIds.add(target);
+    }
+
+    /** Fails the requests with which a leader tells its successor to start an election. */
+    void refuseTransfers() {
+        refusesTransfers = true;
     }
 
     void blockSnapshots(String target) {
@@ -396,6 +403,9 @@ final class TestGroup implements AutoCloseable {
             if (request instanceof InstallSnapshotRequestProto && snapshotBlockedIds.contains(targetId)) {
                 refusedSnapshotCount.incrementAndGet();
                 return Optional.of("snapshots are blocked");
+            }
+            if (request instanceof StartLeaderElectionRequestProto && refusesTransfers) {
+                return Optional.of("transfers are refused");
             }
             boolean isBlockedAppend =
                     request instanceof AppendEntriesRequestProto && appendBlockedIds.contains(targetId);

@@ -1,4 +1,4 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
@@ -13,7 +13,7 @@ import org.apache.ratis.util.AutoCloseableLock;
  * Operations on the log's files for which Ratis has no public method. Its own purge keeps the open segment, which can
  * last for days, and the last entries. Ratis itself does the same as this class when it installs a snapshot.
  */
-final class LogSegments {
+public final class LogSegments {
     private final RaftServer.Division division;
     private final Field cacheField;
     private final Field workerField;
@@ -24,7 +24,7 @@ final class LogSegments {
     private final Method purgeImpl;
 
     /** Resolves the private members, so that another version of Ratis fails the start and not a later deletion. */
-    LogSegments(RaftServer.Division division) {
+    public LogSegments(RaftServer.Division division) {
         this.division = division;
         try {
             cacheField = SegmentedRaftLog.class.getDeclaredField("cache");
@@ -45,7 +45,7 @@ final class LogSegments {
     }
 
     /** Makes the next entry start a new file, and returns the index before it. */
-    long closeOpenSegment() {
+    public long closeOpenSegment() {
         var log = (SegmentedRaftLog) division.getRaftLog();
         // The installation of a snapshot closes the segment under the division's lock alone.
         synchronized (division) {
@@ -64,7 +64,7 @@ final class LogSegments {
     }
 
     /** Deletes the closed segments that end at or before {@code logIndex}, which a snapshot must cover. */
-    void deleteSegments(long logIndex) {
+    public void deleteSegments(long logIndex) {
         try {
             purgeImpl.invoke(division.getRaftLog(), logIndex);
         } catch (ReflectiveOperationException e) {

@@ -1,5 +1,6 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
+import io.edgetopk.coordinator.replication.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <p>Ratis fills a segment with zeros before it appends, so a sector that did not reach the disk reads as zeros. An invalid
  * entry without such a sector was damaged after its sync, and so was any up to the {@link CommitMark}. Both fail the start.
  */
-final class TornLogTail {
+public final class TornLogTail {
     /** The smallest unit that a disk writes atomically. */
     private static final int SECTOR_BYTES = 512;
 
@@ -37,7 +38,7 @@ final class TornLogTail {
 
     private TornLogTail() {}
 
-    static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
+    public static void truncateOpenSegments(Path raftDirectory, SizeInBytes maxEntrySize, long committedIndex)
             throws IOException {
         long endIndex = -1;
         for (Path segment : FileSync.listTree(raftDirectory)) {

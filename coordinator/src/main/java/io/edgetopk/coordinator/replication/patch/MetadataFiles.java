@@ -1,7 +1,8 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgetopk.coordinator.replication.FileSync;
 import io.edgetopk.files.Directories;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -31,14 +32,14 @@ import org.slf4j.LoggerFactory;
  * Keeps a failed write of Ratis's files of the vote and the membership from failing every later start. Ratis writes a temporary
  * file, and renames it even after a failed write.
  */
-final class MetadataFiles {
+public final class MetadataFiles {
     private static final String VOTE_FILE_NAME = "raft-meta";
     private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
 
     private MetadataFiles() {}
 
     /** Call it before Ratis opens {@code groupDirectory}. */
-    static void prepareDirectory(Path groupDirectory, SizeInBytes maxEntrySize) throws IOException {
+    public static void prepareDirectory(Path groupDirectory, SizeInBytes maxEntrySize) throws IOException {
         Path directory = Directories.createIfAbsent(groupDirectory.resolve("current"));
         // Ratis stores the peers of the first start, and refuses others until it has applied a membership.
         Files.deleteIfExists(directory.resolve("raft-meta.bootstrap"));
@@ -63,7 +64,7 @@ final class MetadataFiles {
     }
 
     /** Replaces Ratis's writer of the vote. Call it once the log is open, and before the replica may vote or learn of a term. */
-    static void installVoteWriter(RaftServer.Division division) throws IOException {
+    public static void installVoteWriter(RaftServer.Division division) throws IOException {
         RaftStorage storage = division.getRaftStorage();
         Path path = storage.getStorageDir().getCurrentDir().toPath().resolve(VOTE_FILE_NAME);
         try {

@@ -1,5 +1,6 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
+import io.edgetopk.coordinator.replication.MonotonicClock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -25,7 +26,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
  *
  * <ul>
  *   <li>An append's term check and its change of the log are atomic (RATIS-2644). Ratis releases its lock between them,
- *       so a vote can overlook an entry that is then acknowledged. Here, Raft requests run one at a time, and {@link
+ *       so a vote can overlook an entry that is then acknowledged. Here, Raft requests run one at a time, and {@code
  *       RatisConfiguration} keeps the append on the request's thread.
  *   <li>An acknowledged entry is synced (RATIS-2906). Ratis acknowledges early after a truncation.
  *   <li>A snapshot's installation drops no queued write (RATIS-2902), whose request would stay open and block elections.
@@ -33,7 +34,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
  *       waits for entries that it has purged.
  * </ul>
  */
-final class AppendGuard implements ServerInterceptor {
+public final class AppendGuard implements ServerInterceptor {
     /** Ratis has no notification of a flush or a load. A wait is rare, and lasts one of them. */
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -42,7 +43,7 @@ final class AppendGuard implements ServerInterceptor {
     private final Supplier<RaftServer.Division> division;
     private final long flushTimeoutMs;
 
-    AppendGuard(Supplier<RaftServer.Division> division, long flushTimeoutMs) {
+    public AppendGuard(Supplier<RaftServer.Division> division, long flushTimeoutMs) {
         this.division = division;
         this.flushTimeoutMs = flushTimeoutMs;
     }

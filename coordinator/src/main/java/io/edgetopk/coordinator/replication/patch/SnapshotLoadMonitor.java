@@ -1,4 +1,4 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;

@@ -1,8 +1,9 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SnapshotFlowControlTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
     private long nowMs;
     private final SnapshotFlowControl control = new SnapshotFlowControl(() -> nowMs);
     private ClientCall.Listener<InstallSnapshotReplyProto> listener;
@@ -73,7 +76,7 @@ class SnapshotFlowControlTest {
         var replyThread = new Thread(() -> listener.onMessage(InstallSnapshotReplyProto.getDefaultInstance()));
         replyThread.setDaemon(true);
         replyThread.start();
-        await().atMost(TestGroup.TIMEOUT)
+        await().atMost(TIMEOUT)
                 .until(replyThread::getState, List.of(Thread.State.WAITING, Thread.State.TERMINATED)::contains);
         assertThat(deliveredReplyCount).hasValue(0);
 
@@ -83,7 +86,7 @@ class SnapshotFlowControlTest {
             default -> call.cancel("timeout", null);
         }
 
-        replyThread.join(TestGroup.TIMEOUT.toMillis());
+        replyThread.join(TIMEOUT.toMillis());
         assertThat(deliveredReplyCount).hasValue(1);
     }
 

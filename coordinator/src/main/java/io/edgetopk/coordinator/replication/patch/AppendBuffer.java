@@ -1,4 +1,4 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;

@@ -1,5 +1,6 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
+import io.edgetopk.coordinator.replication.MonotonicClock;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Map;
@@ -30,13 +31,13 @@ import org.jspecify.annotations.Nullable;
  * Limits a snapshot's unanswered chunks, and ends the transfer as soon as its call fails. At its own limit, Ratis waits
  * 24 s for a reply even on a failed call, and sends that follower nothing meanwhile.
  */
-final class SnapshotFlowControl implements ClientInterceptor {
+public final class SnapshotFlowControl implements ClientInterceptor {
     /** Below Ratis's limit, so that Ratis never waits. */
     private static final int MAX_PENDING_CHUNKS =
             GrpcConfigKeys.Server.INSTALL_SNAPSHOT_REQUEST_ELEMENT_LIMIT_DEFAULT - 1;
 
-    /** Ratis has no timeout for the replies to a snapshot's last chunks. */
-    private static final long REPLY_TIMEOUT_MS = ProgressWatchdog.STALL_TIMEOUT_MS;
+    /** Ratis has no timeout for the replies to a snapshot's last chunks. A follower without progress exits after as long. */
+    private static final long REPLY_TIMEOUT_MS = 60_000;
 
     private static final long NO_TRANSFER = Long.MIN_VALUE;
 
@@ -56,7 +57,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
      * @return the interceptor of each peer's latest client, by peer id
      */
     @SuppressWarnings("unchecked") // The declared type of createProxy.
-    static Map<String, SnapshotFlowControl> installInterceptors(
+    public static Map<String, SnapshotFlowControl> installInterceptors(
             PeerProxyMap<?> peerClients, ClientInterceptor sendInterceptor) {
         var interceptors = new ConcurrentHashMap<String, SnapshotFlowControl>();
         try {
@@ -88,7 +89,7 @@ final class SnapshotFlowControl implements ClientInterceptor {
     }
 
     /** Returns whether a transfer is in progress, and began or had a reply within {@link #REPLY_TIMEOUT_MS}. */
-    boolean isTransferActive() {
+    public boolean isTransferActive() {
         return clock.getAsLong() < replyDeadlineMs.get();
     }
 
