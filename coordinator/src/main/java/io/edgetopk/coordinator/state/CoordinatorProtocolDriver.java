@@ -137,10 +137,13 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         return callAndWait(() -> {
             var stamp = new Stamp(term, monotonicMs, epochMs);
-            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), MonotonicClock.getNowMs());
+            long commitMs = System.currentTimeMillis() - epochMs;
+            long startMs = MonotonicClock.getNowMs();
+            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), startMs);
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);
+            StepLog.logEntry(recentStates.getLatest(), command, commitMs, MonotonicClock.getNowMs() - startMs);
             return protocol.getLastCommandError();
         });
     }
@@ -294,7 +297,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         try {
             long nowMs = MonotonicClock.getNowMs();
             protocol.setQueueDelayMs(Math.max(0, nowMs - queuedAtMs));
-            performOutput(step.apply(nowMs));
+            Output output = step.apply(nowMs);
+            performOutput(output);
+            StepLog.logStep(output, nowMs - queuedAtMs, MonotonicClock.getNowMs() - nowMs);
             armTimer();
         } catch (RuntimeException | Error e) {
             handleFatalError(e);
