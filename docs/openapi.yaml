@@ -1058,7 +1058,8 @@ components:
         status: {enum: [live, degraded, blocked]}
         scope: {enum: [all, reachable, prefix], description: "In the current view, in history and in each RankingChange."}
         as_of: {type: string, format: date-time}
-        created_at: {type: string, format: date-time, description: The ranking counts from then. Absent if release 0.2 or 0.1 created it.}
+        created_at: {type: string, format: date-time, description: The ranking counts from then or from `counted_from`. Absent if release 0.2 or 0.1 created it.}
+        counted_from: {type: string, format: date-time, description: "Only with a backfill. Every event from then on is counted, unless its site has `gap_first`."}
         total:
           $ref: "#/components/schemas/Total"
           description: >-
@@ -1101,7 +1102,7 @@ components:
               merged_into: {type: string, description: The site that has taken over this retired site's counts.}
               lost_before: {type: string, format: date-time, description: "The site was reset, so events that it saved before this time may be missing."}
               forked: {type: boolean, description: A second process of the site has acknowledged events that are not counted.}
-              gap_first: {type: integer, format: int64, minimum: 1, description: "The site was unreachable when the ranking was created. Its events from this position to before `first` are not counted, and may be later than the creation."}
+              gap_first: {type: integer, format: int64, minimum: 1, description: "The site's events from this position to before `first` are not counted, and may belong to the ranking. It was unreachable at the creation, or its backfill is running or has found a gap."}
               clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent unless they differ by over 0.25 s beyond what the round trip explains.}
               lagging_senders: {type: integer, minimum: 0, description: "`ship --follow` processes that have stopped, or are more than 10 s behind."}
         excluded_sites: {type: array, items: {type: string}, description: "Empty except in an answer of the reachable sites, and in that of a period."}
@@ -1170,6 +1171,7 @@ components:
         exact_counts: {type: boolean, default: false}
         sites: {type: object, additionalProperties: {type: string}, description: Only sites with all of these labels are ranked.}
         ttl: {type: string, default: none, description: "A duration such as 1h. The ranking is deleted this long after its creation."}
+        backfill: {type: string, description: "A duration such as 10m, or none: how far before its creation the ranking counts from the retained records. By default all of a window, and none over all time. A duration is 409 unless the sites retain the fields for that long."}
 
     RecordRetention:
       type: object
@@ -1178,6 +1180,7 @@ components:
         retention: {type: string, default: 30m, description: From 1m to 7d.}
         max_size: {type: string, default: 20GiB, description: On each site's disk. At least 1MiB.}
         since: {type: string, format: date-time, readOnly: true, description: When the retention was turned on.}
+        site_bytes: {type: object, readOnly: true, additionalProperties: {$ref: "#/components/schemas/Count"}, description: "By id, the size that each site last reported, rounded down by up to 3%."}
 
     QuerySpec:
       type: object
@@ -1260,6 +1263,15 @@ components:
               blocked_reason: {$ref: "#/components/schemas/TopK/properties/blocked_reason"}
               scope: {$ref: "#/components/schemas/TopK/properties/scope"}
               created_at: {$ref: "#/components/schemas/TopK/properties/created_at"}
+              backfill:
+                type: object
+                description: Absent if the ranking counts from its creation.
+                required: [counted_from, progress, running_sites, incomplete_sites]
+                properties:
+                  counted_from: {$ref: "#/components/schemas/TopK/properties/counted_from"}
+                  progress: {type: number, minimum: 0, maximum: 1, description: 1 once no site is running.}
+                  running_sites: {type: integer, minimum: 0}
+                  incomplete_sites: {type: integer, minimum: 0, description: "They lack a part of the interval, and are unreachable or have not retained it."}
               version: {$ref: "#/components/schemas/Count"}
               counted: {$ref: "#/components/schemas/Count"}
               skipped: {$ref: "#/components/schemas/Count", description: Events with a missing or invalid field.}

@@ -58,15 +58,18 @@ final class RankingsCommand {
                 description = "Delete the ranking this long after its creation, such as 1h. Default: none.")
         private String ttl;
 
-@Option(names = "--backfill", paramLabel = "DURATION", description = "Also count the retained records of this last duration, or none. Default: all of a window, and none over all time.")
-private String backfill;
+        @Option(
+                names = "--backfill",
+                paramLabel = "DURATION",
+                description =
+                        "Also count the retained records of this last duration, or none. Default: all of a window, and none over all time.")
+        private String backfill;
     }
 
     @Command(
             name = "create",
-            description =
-                    "Create a ranking, or change its --k, --exact-counts, --grace or --ttl."
-                            + " Those that a change omits keep their values.")
+            description = "Create a ranking, or change its --k, --exact-counts, --grace or --ttl."
+                    + " Those that a change omits keep their values.")
     void createRanking(
             @Mixin CoordinatorOptions coordinators,
             @Mixin ProjectionOptions projection,
@@ -85,7 +88,8 @@ private String backfill;
                 options.exactCounts,
                 projection.getSites(),
                 options.grace,
-                options.ttl, options.backfill);
+                options.ttl,
+                options.backfill);
         coordinators
                 .getOutput()
                 .println(coordinators
@@ -129,8 +133,19 @@ private String backfill;
     void listRankings(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         RankingList list = coordinators.createClient().get("/v1/rankings", RankingList.class);
         var table = new TextTable(
-                "NAME", "KEY", "WHERE", "WEIGHT", "WINDOW", "K", "STATUS", "COUNTED", "SKIPPED", "TOO_OLD", "SCOPE",
-                "SITES", "BACKFILL");
+                "NAME",
+                "KEY",
+                "WHERE",
+                "WEIGHT",
+                "WINDOW",
+                "K",
+                "STATUS",
+                "COUNTED",
+                "SKIPPED",
+                "TOO_OLD",
+                "SCOPE",
+                "SITES",
+                "BACKFILL");
         for (RankingList.Ranking ranking : list.rankings()) {
             RankingSpec definition = ranking.definition();
             table.addRow(
@@ -145,21 +160,22 @@ private String backfill;
                     ranking.skipped(),
                     ranking.tooOld(),
                     ranking.scope(),
-                    definition.sites() == null ? null : TerminalText.formatLabels(definition.sites()), describeBackfill(ranking.backfill()));
+                    definition.sites() == null ? null : TerminalText.formatLabels(definition.sites()),
+                    describeBackfill(ranking.backfill()));
         }
         listing.printListing(list, table::printTo);
     }
 
     private static @Nullable String describeBackfill(RankingList.@Nullable Backfill backfill) {
-if (backfill == null) {
-return null;
-} else if (backfill.runningSites() > 0) {
-return (int) (100 * backfill.progress()) + "%";
-}
-return backfill.incompleteSites() == 0 ? "done" : "incomplete:" + backfill.incompleteSites();
-}
+        if (backfill == null) {
+            return null;
+        } else if (backfill.runningSites() > 0) {
+            return (int) (100 * backfill.progress()) + "%";
+        }
+        return backfill.incompleteSites() == 0 ? "done" : "incomplete:" + backfill.incompleteSites();
+    }
 
-private static @Nullable String joinTexts(String separator, @Nullable List<String> texts) {
+    private static @Nullable String joinTexts(String separator, @Nullable List<String> texts) {
         return texts == null || texts.isEmpty() ? null : String.join(separator, texts);
     }
 

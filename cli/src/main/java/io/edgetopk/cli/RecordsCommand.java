@@ -7,6 +7,7 @@ import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.RecordRetention;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +37,7 @@ final class RecordsCommand {
                     @Nullable
                     String maxSize)
             throws IOException {
-        var settings = new RecordRetention(retention, fields, maxSize, null);
+        var settings = new RecordRetention(retention, fields, maxSize);
         coordinators
                 .getOutput()
                 .println(coordinators
@@ -45,13 +46,21 @@ final class RecordsCommand {
                         .message());
     }
 
-    @Command(name = "show", description = "Show what the sites retain.")
+    @Command(name = "show", description = "Show what the sites retain, and its size at each.")
     void showRetention(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
         RecordRetention settings = coordinators.createClient().get(PATH, RecordRetention.class);
         var table = new TextTable("RETENTION", "MAX_SIZE", "SINCE", "FIELDS");
         String fields = TerminalText.escape(String.join(",", requireNonNull(settings.fields())));
         table.addRow(settings.retention(), settings.maxSize(), settings.since(), fields);
-        listing.printListing(settings, table::printTo);
+        var sizes = new TextTable("SITE", "MIB");
+        requireNonNull(settings.siteBytes())
+                .forEach((siteId, byteCount) ->
+                        sizes.addRow(siteId, String.format(Locale.ROOT, "%.1f", (double) byteCount / (1 << 20))));
+        listing.printListing(settings, output -> {
+            table.printTo(output);
+            output.println();
+            sizes.printTo(output);
+        });
     }
 
     @Command(

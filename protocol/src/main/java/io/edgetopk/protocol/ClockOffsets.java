@@ -43,6 +43,7 @@ public final class ClockOffsets {
                 certainMs > MIN_OFFSET_MS ? certainMs : 0,
                 status.laggingSenders(),
                 status.eventCounts(),
+                status.retainedBytes(),
                 status.labels());
     }
 }

@@ -21,7 +21,7 @@ final class SiteWriter {
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private long nextRetentionMs;
-private boolean hasAppendedStep;
+    private boolean hasAppendedStep;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
@@ -63,8 +63,8 @@ private boolean hasAppendedStep;
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
             if (committer.canAppend() && appendGroup()) {
-committer.commitGroup();
-}
+                committer.commitGroup();
+            }
             boolean hasCapacity = store.hasCapacity();
             if (getNowMs() >= nextMaintenanceMs || !hasCapacity) {
                 maintainStore();
@@ -75,9 +75,9 @@ committer.commitGroup();
             } else if (queue.isEmpty() || !committer.canAppend()) {
                 long nowMs = getNowMs();
                 long deadlineMs = Math.min(driver.getNextDeadlineMs(nowMs), committer.getNextDeadlineMs());
-if (store.isBackfilling() && committer.canAppend()) {
-deadlineMs = Math.min(deadlineMs, nowMs + (hasAppendedStep ? 0 : CAPACITY_POLL_INTERVAL_MS));
-}
+                if (store.isBackfilling() && committer.canAppend()) {
+                    deadlineMs = Math.min(deadlineMs, nowMs + (hasAppendedStep ? 0 : CAPACITY_POLL_INTERVAL_MS));
+                }
                 wakeup.awaitSignal(Math.min(nextMaintenanceMs, deadlineMs) - nowMs);
             }
         }
@@ -95,13 +95,13 @@ deadlineMs = Math.min(deadlineMs, nowMs + (hasAppendedStep ? 0 : CAPACITY_POLL_I
     }
 
     /** Returns true if the group needs a commit. No two steps of a backfill follow each other while a batch waits. */
-private boolean appendGroup() {
-boolean isBatchNext = hasAppendedStep && !queue.isEmpty();
-hasAppendedStep = !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> {});
-return hasAppendedStep || queue.appendGroup(store, driver::getEventTimeMs);
-}
+    private boolean appendGroup() {
+        boolean isBatchNext = hasAppendedStep && !queue.isEmpty();
+        hasAppendedStep = !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> {});
+        return hasAppendedStep || queue.appendGroup(store, driver::getEventTimeMs);
+    }
 
-private void requestConfirmation(Runnable listener) {
+    private void requestConfirmation(Runnable listener) {
         wakeup.sendSignal(); // The committer may have another request.
         driver.requestConfirmation(() -> {
             listener.run();

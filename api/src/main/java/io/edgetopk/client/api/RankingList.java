@@ -26,14 +26,15 @@ public record RankingList(List<Ranking> rankings) {
             long skipped,
             long tooOld,
             TopK.@Nullable Scope scope,
-            @Nullable Instant createdAt, @Nullable Backfill backfill) {}
+            @Nullable Instant createdAt,
+            @Nullable Backfill backfill) {}
 
-/**
-* How far the sites have filled a ranking from their retained records.
-*
-* @param countedFrom see {@link TopK}
-* @param progress from 0 to 1, which it is once no site is running
-* @param incompleteSites those that lack a part of the interval, and are unreachable or have not retained it
-*/
-public record Backfill(Instant countedFrom, double progress, int runningSites, int incompleteSites) {}
+    /**
+     * How far the sites have filled a ranking from their retained records.
+     *
+     * @param countedFrom see {@link TopK}
+     * @param progress from 0 to 1, which it is once no site is running
+     * @param incompleteSites those that lack a part of the interval, and are unreachable or have not retained it
+     */
+    public record Backfill(Instant countedFrom, double progress, int runningSites, int incompleteSites) {}
 }

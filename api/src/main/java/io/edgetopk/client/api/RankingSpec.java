@@ -30,7 +30,8 @@ public record RankingSpec(
         @Nullable Boolean exactCounts,
         @Nullable Map<String, String> sites,
         @Nullable String grace,
-        @Nullable String ttl, @Nullable String backfill) {
+        @Nullable String ttl,
+        @Nullable String backfill) {
     /** Creates a definition with only the fields of release 0.4. */
     public RankingSpec(
             @Nullable List<String> key,

@@ -42,7 +42,8 @@ public record TopK(
         @Nullable Instant createdAt,
         @Nullable Rate eventRate,
         @Nullable Integer siteCount,
-        @Nullable SiteSummary siteSummary, @Nullable Instant countedFrom) {
+        @Nullable SiteSummary siteSummary,
+        @Nullable Instant countedFrom) {
     public TopK {
         blockedBy = List.copyOf(blockedBy);
         ranking = List.copyOf(ranking);
@@ -77,7 +78,11 @@ public record TopK(
                 excludedSites,
                 scope,
                 total,
-                createdAt, eventRate, null, null, null);
+                createdAt,
+                eventRate,
+                null,
+                null,
+                null);
     }
 
     /** Creates an answer with only the fields of release 0.2. */
@@ -154,13 +159,17 @@ public record TopK(
                 excludedSites,
                 scope,
                 total,
-                createdAt, newEventRate, siteCount, siteSummary, countedFrom);
-}
+                createdAt,
+                newEventRate,
+                siteCount,
+                siteSummary,
+                countedFrom);
+    }
 
-/** Returns the time from which the ranking counts: {@link #countedFrom}, or else {@link #createdAt}. */
-public @Nullable Instant findStartTime() {
-return countedFrom == null ? createdAt : countedFrom;
-}
+    /** Returns the time from which the ranking counts: {@link #countedFrom}, or else {@link #createdAt}. */
+    public @Nullable Instant findStartTime() {
+        return countedFrom == null ? createdAt : countedFrom;
+    }
 
     /** Returns {@code ranking} with each lower bound raised to that of the next rank, which is one too. */
     public static List<Entry> raiseLowerBounds(List<Entry> ranking) {

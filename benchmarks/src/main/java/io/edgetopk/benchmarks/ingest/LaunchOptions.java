@@ -29,10 +29,7 @@ final class LaunchOptions extends ClusterOptions {
         var site = new SiteProcess(startCluster(arguments));
         if (!retainedFields.isEmpty()) {
             new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault())
-                    .put(
-                            "/v1/admin/records",
-                            new RecordRetention(null, retainedFields, "4GiB", null),
-                            Admin.Result.class);
+                    .put("/v1/admin/records", new RecordRetention(null, retainedFields, "4GiB"), Admin.Result.class);
         }
         return site;
     }

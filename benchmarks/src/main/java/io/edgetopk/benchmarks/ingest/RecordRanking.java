@@ -16,9 +16,10 @@ import java.util.stream.IntStream;
 record RecordRanking(String name, String definition, Function<Recount, ExpectedRanking> selector) {
     static final RecordRanking DEFAULT = new RecordRanking("default", "{}", Recount::getObjects);
 
-    static final RecordRanking BACKFILLED = new RecordRanking("backfilled", "{\"window\": \"1h\"}", Recount::getObjects);
+    static final RecordRanking BACKFILLED =
+            new RecordRanking("backfilled", "{\"window\": \"1h\"}", Recount::getObjects);
 
-/** With {@link #DEFAULT}, the six rankings of a content network. */
+    /** With {@link #DEFAULT}, the six rankings of a content network. */
     static final List<RecordRanking> CDN = List.of(
             new RecordRanking("objects-5m", "{\"window\": \"5m\"}", Recount::getObjects),
             new RecordRanking("objects-1h", "{\"window\": \"1h\"}", Recount::getObjects),

@@ -134,9 +134,7 @@ public final class DemoCommand implements Callable<Integer> {
         var admin = new AdminClient(coordinatorUrls, ClientOptions.createDefault());
         admin.put("/v1/admin/rankings/" + WINDOW_RANKING, Map.of("window", "1m"), Object.class);
         admin.put(
-                "/v1/admin/records",
-                new RecordRetention("15m", DemoIncident.RETAINED_FIELDS, "256MiB", null),
-                Object.class);
+                "/v1/admin/records", new RecordRetention("15m", DemoIncident.RETAINED_FIELDS, "256MiB"), Object.class);
         var reader = new TopKReader(coordinatorUrls, ClientOptions.createDefault());
         try (LoadRun run = LoadRun.start(settings, AnalysisSettings.DEFAULT)) {
             try (var display = RankingDisplay.open(out, PLAIN_ROW_COUNT, () -> hasQuit.set(true))) {

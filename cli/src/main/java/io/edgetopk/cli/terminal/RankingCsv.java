@@ -32,7 +32,8 @@ public final class RankingCsv {
     public static List<String> formatRows(String rankingName, String unit, PeriodAnswer period) {
         TopK answer = period.answer();
         Instant countedFrom = answer.findStartTime();
-        Instant start = countedFrom != null && countedFrom.isAfter(period.periodStart()) ? countedFrom : period.periodStart();
+        Instant start =
+                countedFrom != null && countedFrom.isAfter(period.periodStart()) ? countedFrom : period.periodStart();
         Instant end = answer.asOf().isBefore(period.periodEnd()) ? answer.asOf() : period.periodEnd();
         TopK.Scope scope = Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL);
         return formatRows(

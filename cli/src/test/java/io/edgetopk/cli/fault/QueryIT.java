@@ -1,14 +1,14 @@
 package io.edgetopk.cli.fault;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import io.edgetopk.client.AdminClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.QueryClient;
@@ -16,6 +16,7 @@ import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.QueryAnswer;
 import io.edgetopk.client.api.QuerySpec;
+import io.edgetopk.client.api.RecordRetention;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,7 +108,13 @@ class QueryIT {
         assertThat(cluster.runAdminCommand("c3", "query", "--key", "status", "--match", "client=10.0.0.0"))
                 .contains("RANK", "500");
         assertThat(cluster.runAdminCommand("c3", "records", "show"))
-                .contains("10m", "20GiB", "key,client,status,bytes");
+                .contains("10m", "20GiB", "key,client,status,bytes", "s3");
+        await().atMost(ProgramRun.TIMEOUT)
+                .until(
+                        () -> cluster.fetchResource("c1", "/v1/admin/records", RecordRetention.class)
+                                .siteBytes()
+                                .values(),
+                        sizes -> sizes.size() == 3 && sizes.stream().allMatch(size -> size > 10_000));
         checkRefusal(
                 new QuerySpec(List.of("host"), null, null, null, null, null, null, null, null),
                 "'host' is not retained");
@@ -187,72 +194,108 @@ class QueryIT {
     }
 
     @Test
-void newRankingsStartWithTheRetainedRecords() throws Exception {
-long firstPosition = events.stream().filter(event -> event.siteId().equals("s1")).count() - 2999;
-cluster.runAdminCommand("c1", "rankings", "create", "window", "--key", "client", "--window", "10m", "--exact-counts", "--k", K);
-cluster.runAdminCommand("c2", "rankings", "create", "all", "--key", "client", "--backfill", "5m", "--exact-counts", "--k", K);
-cluster.getSiteIds().forEach(this::postEvents);
+    void newRankingsStartWithTheRetainedRecords() throws Exception {
+        long firstPosition =
+                events.stream().filter(event -> event.siteId().equals("s1")).count() - 2999;
+        cluster.runAdminCommand(
+                "c1", "rankings", "create", "window", "--key", "client", "--window", "10m", "--exact-counts", "--k", K);
+        cluster.runAdminCommand(
+                "c2", "rankings", "create", "all", "--key", "client", "--backfill", "5m", "--exact-counts", "--k", K);
+        cluster.getSiteIds().forEach(this::postEvents);
 
-for (String name : List.of("window", "all")) {
-checkRanking(awaitRanking(name, site -> site.first() <= firstPosition));
-}
-var admin = new AdminClient(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS);
-Map.of(Map.of("key", "host", "backfill", "1m"), "retain only key, client", Map.of("backfill", "11m"), "for 10m", Map.of("backfill", "soon"), "must be none, or a duration")
-.forEach((definition, cause) -> assertThatThrownBy(() -> admin.put("/v1/admin/rankings/refused", definition, Object.class)).hasMessageContaining(cause));
-assertThatThrownBy(() -> admin.put("/v1/admin/rankings/all", Map.of("key", "client", "backfill", "6m"), Object.class)).hasMessageContaining("another definition");
-cluster.runAdminCommand("c2", "rankings", "create", "all", "--key", "client", "--k", K);
-List.of("window", "all").forEach(this::deleteRanking);
-}
+        for (String name : List.of("window", "all")) {
+            checkRanking(awaitRanking(name, site -> site.first() <= firstPosition));
+        }
+        var admin = new AdminClient(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS);
+        Map.of(
+                        Map.of("key", "host", "backfill", "1m"),
+                        "retain only key, client",
+                        Map.of("backfill", "11m"),
+                        "for 10m",
+                        Map.of("backfill", "soon"),
+                        "must be none, or a duration")
+                .forEach((definition, cause) -> assertThatThrownBy(
+                                () -> admin.put("/v1/admin/rankings/refused", definition, Object.class))
+                        .hasMessageContaining(cause));
+        assertThatThrownBy(() ->
+                        admin.put("/v1/admin/rankings/all", Map.of("key", "client", "backfill", "6m"), Object.class))
+                .hasMessageContaining("another definition");
+        cluster.runAdminCommand("c2", "rankings", "create", "all", "--key", "client", "--k", K);
+        List.of("window", "all").forEach(this::deleteRanking);
+    }
 
-@Test
-@Tag("system")
-void siteThatIsCutOffFillsItsGapAndLostRecordsStayFlagged() throws Exception {
-// The cluster's time is known 5 s after an election, and a new retention is complete after as long.
-Instant settled = Instant.now().plusSeconds(6);
-await().atMost(ProgramRun.TIMEOUT).until(() -> Instant.now().isAfter(settled));
-postEvents("s2");
-cluster.stopNode("s2");
-for (Path segment : listSegments("s2")) {
-Files.delete(segment);
-}
-cluster.restartNodes(List.of("s2"));
-waitUntilSitesReport();
-cluster.getNetwork().partitionNodes(List.of("s3"), cluster.getCoordinatorIds());
-assertThat(cluster.runAdminCommand("c1", "rankings", "create", "window", "--key", "client", "--window", "10m", "--exact-counts", "--k", K)).contains("counts the retained records from");
-cluster.runAdminCommand("c1", "rankings", "create", "all", "--key", "client", "--exact-counts", "--k", K);
-long firstPosition = 1 + events.stream().filter(event -> event.siteId().equals("s3")).count();
-cluster.getSiteIds().forEach(this::postEvents);
+    @Test
+    @Tag("system")
+    void siteThatIsCutOffFillsItsGapAndLostRecordsStayFlagged() throws Exception {
+        // The cluster's time is known 5 s after an election, and a new retention is complete after as long.
+        Instant settled = Instant.now().plusSeconds(6);
+        await().atMost(ProgramRun.TIMEOUT).until(() -> Instant.now().isAfter(settled));
+        postEvents("s2");
+        cluster.stopNode("s2");
+        for (Path segment : listSegments("s2")) {
+            Files.delete(segment);
+        }
+        cluster.restartNodes(List.of("s2"));
+        waitUntilSitesReport();
+        cluster.getNetwork().partitionNodes(List.of("s3"), cluster.getCoordinatorIds());
+        assertThat(cluster.runAdminCommand(
+                        "c1",
+                        "rankings",
+                        "create",
+                        "window",
+                        "--key",
+                        "client",
+                        "--window",
+                        "10m",
+                        "--exact-counts",
+                        "--k",
+                        K))
+                .contains("counts the retained records from");
+        cluster.runAdminCommand("c1", "rankings", "create", "all", "--key", "client", "--exact-counts", "--k", K);
+        long firstPosition =
+                1 + events.stream().filter(event -> event.siteId().equals("s3")).count();
+        cluster.getSiteIds().forEach(this::postEvents);
 
-cluster.getNetwork().healAll();
+        cluster.getNetwork().healAll();
 
-TopK all = awaitRanking("all", site -> site.gapFirst() == null);
-checkRanking(all);
-assertThat(all.sites().get(2).first()).isEqualTo(firstPosition);
-TopK window = awaitRanking("window", site -> !site.id().equals("s3") || site.first() < firstPosition);
-checkRanking(window);
-assertThat(window.countedFrom()).isBefore(window.createdAt());
-assertThat(window.sites().get(1).gapFirst()).isEqualTo(1);
-await().atMost(ProgramRun.TIMEOUT).until(() -> cluster.runAdminCommand("c1", "rankings", "list").contains("incomplete:"));
-List.of("window", "all").forEach(this::deleteRanking);
-}
+        TopK all = awaitRanking("all", site -> site.gapFirst() == null);
+        checkRanking(all);
+        assertThat(all.sites().get(2).first()).isEqualTo(firstPosition);
+        TopK window = awaitRanking("window", site -> !site.id().equals("s3") || site.first() < firstPosition);
+        checkRanking(window);
+        assertThat(window.countedFrom()).isBefore(window.createdAt());
+        assertThat(window.sites().get(1).gapFirst()).isEqualTo(1);
+        await().atMost(ProgramRun.TIMEOUT)
+                .until(() -> cluster.runAdminCommand("c1", "rankings", "list").contains("incomplete:"));
+        List.of("window", "all").forEach(this::deleteRanking);
+    }
 
-private TopK awaitRanking(String name, Predicate<TopK.Site> isFilled) {
-var reader = new TopKReader(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS, name);
-return await().atMost(ProgramRun.TIMEOUT).until(reader::getTopK, answer -> answer.status() == TopK.Status.LIVE && answer.sumSites().watermarkSum() == events.size() && answer.sites().stream().allMatch(isFilled));
-}
+    private TopK awaitRanking(String name, Predicate<TopK.Site> isFilled) {
+        var reader = new TopKReader(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS, name);
+        return await().atMost(ProgramRun.TIMEOUT)
+                .until(
+                        reader::getTopK,
+                        answer -> answer.status() == TopK.Status.LIVE
+                                && answer.sumSites().watermarkSum() == events.size()
+                                && answer.sites().stream().allMatch(isFilled));
+    }
 
-private void deleteRanking(String name) {
-assertThatCode(() -> cluster.runAdminCommand("c1", "rankings", "delete", name)).doesNotThrowAnyException();
-}
+    private void deleteRanking(String name) {
+        assertThatCode(() -> cluster.runAdminCommand("c1", "rankings", "delete", name))
+                .doesNotThrowAnyException();
+    }
 
-private void checkRanking(TopK answer) {
-Map<String, Long> firsts = answer.sites().stream().collect(Collectors.toMap(TopK.Site::id, TopK.Site::first));
-Map<String, Long> counts = events.stream().filter(event -> event.position() >= firsts.get(event.siteId())).collect(Collectors.groupingBy(Event::client, Collectors.counting()));
-assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
-assertThat(answer.total()).isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
-}
+    private void checkRanking(TopK answer) {
+        Map<String, Long> firsts = answer.sites().stream().collect(Collectors.toMap(TopK.Site::id, TopK.Site::first));
+        Map<String, Long> counts = events.stream()
+                .filter(event -> event.position() >= firsts.get(event.siteId()))
+                .collect(Collectors.groupingBy(Event::client, Collectors.counting()));
+        assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
+        assertThat(answer.total())
+                .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
+    }
 
-private QuerySpec createQuery() {
+    private QuerySpec createQuery() {
         return new QuerySpec(
                 List.of("client"), null, List.of("status>=404"), "bytes", null, null, start.toString(), null, K);
     }
@@ -282,11 +325,12 @@ private QuerySpec createQuery() {
                 .filter(filter)
                 .collect(Collectors.groupingBy(key, Collectors.summingLong(weight)));
         assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
-assertThat(answer.total()).isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
-}
+        assertThat(answer.total())
+                .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
+    }
 
-private static List<TopK.Entry> rankCounts(Map<String, Long> counts) {
-List<TopK.Entry> expected = new ArrayList<>();
+    private static List<TopK.Entry> rankCounts(Map<String, Long> counts) {
+        List<TopK.Entry> expected = new ArrayList<>();
         counts.entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry::getKey))
                 .limit(K)

@@ -1,7 +1,5 @@
 package io.edgetopk.coordinator.admin;
 
-import java.time.temporal.ChronoUnit;
-import java.util.Optional;
 import static io.edgetopk.coordinator.http.RequestBodies.createBadRequest;
 import static io.edgetopk.coordinator.http.RequestBodies.parseBody;
 import static io.edgetopk.coordinator.http.RequestBodies.parseFields;
@@ -31,10 +29,12 @@ import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -150,11 +150,13 @@ public final class AdminApi {
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
-                .thenCompose(committed -> awaitBarrierAfterCommand(replica::awaitBarrier) .thenCompose(ignored -> awaitAdoption(name, onAdopted))
+                .thenCompose(committed -> awaitBarrierAfterCommand(replica::awaitBarrier)
+                        .thenCompose(ignored -> awaitAdoption(name, onAdopted))
                         .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
                         .thenApply(ignored -> hasNoSite(name, requested)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
-                                        + requested.siteLabels() + " yet") : createResponse("defined ranking " + name + describeBackfill(name))));
+                                        + requested.siteLabels() + " yet")
+                                : createResponse("defined ranking " + name + describeBackfill(name))));
     }
 
     /** The state machine resolves the omitted settings, so a concurrent change is kept. */
@@ -173,11 +175,14 @@ public final class AdminApi {
     }
 
     private String describeBackfill(String name) {
-return Optional.ofNullable(appliedState.get().rankings().get(name)).map(ranking -> ranking.view().backfill())
-.map(backfill -> ", which counts the retained records from " + Instant.ofEpochMilli(backfill.countedFromMs()).truncatedTo(ChronoUnit.SECONDS) + " on").orElse("");
-}
+        return Optional.ofNullable(appliedState.get().rankings().get(name))
+                .map(ranking -> ranking.view().backfill())
+                .map(backfill -> ", which counts the retained records from "
+                        + Instant.ofEpochMilli(backfill.countedFromMs()).truncatedTo(ChronoUnit.SECONDS) + " on")
+                .orElse("");
+    }
 
-private boolean hasNoSite(String name, RankingDefinition definition) {
+    private boolean hasNoSite(String name, RankingDefinition definition) {
         return !definition.siteLabels().isEmpty()
                 && appliedState
                         .get()

@@ -66,8 +66,9 @@ public final class QueryApi {
     }
 
     private CompletableFuture<Response> getRetention(Request request) {
-        return readProtocol(request, CoordinatorProtocol::getCatalog)
-                .thenApply(catalog -> QueryRequests.convertRetention(requireRetention(catalog, 404)))
+        return readProtocol(request, protocol -> Map.entry(protocol.getCatalog(), protocol.getRetainedBytes()))
+                .thenApply(state -> QueryRequests.convertRetention(requireRetention(state.getKey(), 404))
+                        .withSiteBytes(state.getValue()))
                 .thenApply(retention -> Response.ofJson(200, Json.toBytes(retention)));
     }
 

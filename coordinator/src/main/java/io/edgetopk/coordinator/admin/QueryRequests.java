@@ -113,7 +113,8 @@ final class QueryRequests {
                 Durations.formatDuration(retention.durationMs()),
                 retained.definition().projection().keyFields(),
                 QuantityParser.formatSize(retention.maxBytes()),
-                Instant.ofEpochMilli(retained.createdAtMs()));
+                Instant.ofEpochMilli(retained.createdAtMs()),
+                null);
     }
 
     static QueryAnswer convertAnswer(String queryId, QueryStatus status) {

@@ -24,7 +24,7 @@ public final class AnswerConverter {
     }
 
     public static TopK convertAnswer(Answer answer, long createdAtMs, long countedFromMs) {
-return convertAnswer(answer, answer.sites(), createdAtMs, countedFromMs);
+        return convertAnswer(answer, answer.sites(), createdAtMs, countedFromMs);
     }
 
     /** Returns the form with {@code sites=summary}. It creates no object for a site that is fresh and has no flag. */
@@ -60,7 +60,11 @@ return convertAnswer(answer, answer.sites(), createdAtMs, countedFromMs);
                 answer.excludedSites(),
                 scope == null ? null : TopK.Scope.valueOf(scope.name()),
                 answer.total(),
-                convertCreationTime(createdAtMs), null, null, null, countedFromMs < createdAtMs ? Instant.ofEpochMilli(countedFromMs) : null);
+                convertCreationTime(createdAtMs),
+                null,
+                null,
+                null,
+                countedFromMs < createdAtMs ? Instant.ofEpochMilli(countedFromMs) : null);
     }
 
     public static @Nullable Instant convertCreationTime(long createdAtMs) {

@@ -54,7 +54,8 @@ public final class SiteSummarizer {
                 answer.createdAt(),
                 answer.eventRate(),
                 siteCount,
-                new SiteSummary(sums.watermarkSum(), sums.windowStart(), sums.maxFirst(), counts, omittedCount), answer.countedFrom());
+                new SiteSummary(sums.watermarkSum(), sums.windowStart(), sums.maxFirst(), counts, omittedCount),
+                answer.countedFrom());
     }
 
     /** {@link TopK#findRemedy} names the first of these. */

@@ -83,7 +83,8 @@ final class HistoryArchive implements AnswerArchive {
     @Override
     public byte[] encodeProof(AnswerId id, PeriodProof proof) {
         try {
-            return encodeAnswer(id, AnswerConverter.convertAnswer(proof.answer(), proof.createdAtMs(), proof.countedFromMs()));
+            return encodeAnswer(
+                    id, AnswerConverter.convertAnswer(proof.answer(), proof.createdAtMs(), proof.countedFromMs()));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot encode " + id, e);
         }

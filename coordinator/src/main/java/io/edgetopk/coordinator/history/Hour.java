@@ -60,6 +60,10 @@ record Hour(NavigableMap<Long, TopK> answers, HourSites sites) {
                 answer.excludedSites(),
                 answer.scope(),
                 answer.total(),
-                answer.createdAt(), null, null, null, answer.countedFrom());
+                answer.createdAt(),
+                null,
+                null,
+                null,
+                answer.countedFrom());
     }
 }

@@ -180,8 +180,8 @@ public final class PeriodHistory {
                 return Futures.failAsUnavailable("the period's final answer is being decided and copied");
             }
             return findFirst(
-                            CompletableFuture.completedFuture(own.map(
-                                    proof -> AnswerConverter.convertAnswer(proof.answer(), proof.createdAtMs(), proof.countedFromMs()))),
+                            CompletableFuture.completedFuture(own.map(proof -> AnswerConverter.convertAnswer(
+                                    proof.answer(), proof.createdAtMs(), proof.countedFromMs()))),
                             this::findLastView)
                     .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
         }
@@ -202,7 +202,8 @@ public final class PeriodHistory {
         private CompletableFuture<Optional<TopK>> findLastView() {
             CompletableFuture<Optional<TopK>> view =
                     CompletableFuture.completedFuture(Optional.ofNullable(ranking.currentAnswer())
-                            .map(answer -> AnswerConverter.convertAnswer(answer, ranking.createdAtMs(), ranking.getCountedFromMs()))
+                            .map(answer -> AnswerConverter.convertAnswer(
+                                    answer, ranking.createdAtMs(), ranking.getCountedFromMs()))
                             .filter(this::hasStart));
             for (Instant last : List.of(end, end.minusMillis(1))) {
                 view = findFirst(

@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator.state;
 
-import java.time.Instant;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.RankingSpec;
@@ -13,6 +12,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.ranking.Window;
+import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,13 @@ public record PublishedRanking(
                         .map(scope -> TopK.Scope.valueOf(scope.name()))
                         .orElse(null),
                 AnswerConverter.convertCreationTime(view.createdAtMs()),
-Optional.ofNullable(view.backfill()).map(backfill -> new RankingList.Backfill(Instant.ofEpochMilli(backfill.countedFromMs()), backfill.share(), backfill.runningSiteCount(), backfill.incompleteSiteCount())).orElse(null));
+                Optional.ofNullable(view.backfill())
+                        .map(backfill -> new RankingList.Backfill(
+                                Instant.ofEpochMilli(backfill.countedFromMs()),
+                                backfill.share(),
+                                backfill.runningSiteCount(),
+                                backfill.incompleteSiteCount()))
+                        .orElse(null));
     }
 
     private static PublishedAnswer addRates(RankingStatus view, PublishedAnswer current, RankingTrend trend) {
@@ -120,8 +126,8 @@ Optional.ofNullable(view.backfill()).map(backfill -> new RankingList.Backfill(In
             return null;
         }
         long createdAtMs = view.createdAtMs();
-long countedFromMs = view.getCountedFromMs();
-return previous != null && previous.getVersion() == next.version()
+        long countedFromMs = view.getCountedFromMs();
+        return previous != null && previous.getVersion() == next.version()
                 ? previous
                 : new PublishedAnswer(
                         next,

@@ -162,7 +162,8 @@ public record Coverage(
 
     /** Returns the coverage of a window that starts after the last event. */
     Coverage expire() {
-        return new Coverage(first, watermark, progress, 0, weighted, false, windowEndMs, windowEndMs, mergedLogs).withGaps(gaps);
+        return new Coverage(first, watermark, progress, 0, weighted, false, windowEndMs, windowEndMs, mergedLogs)
+                .withGaps(gaps);
     }
 
     /** Throws {@link MalformedDataException} if a value is out of range, or has gone back since {@code previous}. */

@@ -303,6 +303,15 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return state.sites.describeAll();
     }
 
+    /** Returns the size of the retained records that each site last reported, by id, without the retired sites. */
+    public SortedMap<String, Long> getRetainedBytes() {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        state.sites.getAll().stream()
+                .filter(site -> site.getState() != Answer.SiteState.RETIRED)
+                .forEach(site -> sizes.put(site.id, site.getStatus().retainedBytes()));
+        return sizes;
+    }
+
     public RankingCapacity getCapacity() {
         return new RankingCapacity(
                 getCatalog().listRankings().stream()

@@ -25,16 +25,36 @@ public record RankingStatus(
         @Nullable Answer prefixAnswer,
         @Nullable Answer currentAnswer,
         EventCounts eventCounts,
-        boolean adopted, @Nullable BackfillProgress backfill) {
+        boolean adopted,
+        @Nullable BackfillProgress backfill) {
 
-/** Creates the status of a ranking without a backfill. */
-public RankingStatus(int id, RankingDefinition definition, long createdAtMs, @Nullable Answer answer, @Nullable Answer reachableAnswer, @Nullable Answer prefixAnswer, @Nullable Answer currentAnswer, EventCounts eventCounts, boolean adopted) {
-this(id, definition, createdAtMs, answer, reachableAnswer, prefixAnswer, currentAnswer, eventCounts, adopted, null);
-}
+    /** Creates the status of a ranking without a backfill. */
+    public RankingStatus(
+            int id,
+            RankingDefinition definition,
+            long createdAtMs,
+            @Nullable Answer answer,
+            @Nullable Answer reachableAnswer,
+            @Nullable Answer prefixAnswer,
+            @Nullable Answer currentAnswer,
+            EventCounts eventCounts,
+            boolean adopted) {
+        this(
+                id,
+                definition,
+                createdAtMs,
+                answer,
+                reachableAnswer,
+                prefixAnswer,
+                currentAnswer,
+                eventCounts,
+                adopted,
+                null);
+    }
 
-public long getCountedFromMs() {
-return backfill == null ? createdAtMs : backfill.countedFromMs();
-}
+    public long getCountedFromMs() {
+        return backfill == null ? createdAtMs : backfill.countedFromMs();
+    }
 
     static RankingStatus capture(RankingState ranking, RankingDefinition definition, RankingCatalog.Entry entry) {
         return new RankingStatus(
@@ -46,7 +66,8 @@ return backfill == null ? createdAtMs : backfill.countedFromMs();
                 ranking.prefixPublication.getAnswer(),
                 ranking.currentView.getAnswer(),
                 ranking.sumEventCounts(),
-                ranking.isAdopted(), ranking.getBackfillProgress());
+                ranking.isAdopted(),
+                ranking.getBackfillProgress());
     }
 
     RankingStatus withoutAnswers() {

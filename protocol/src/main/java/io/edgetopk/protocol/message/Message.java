@@ -227,18 +227,37 @@ public sealed interface Message {
      * @param clockOffsetMs the site's wall clock minus the leader's: see {@link ClockOffsets}
      * @param laggingSenders the followers of log files that have stopped or are behind
      * @param eventCounts by ranking id, for the rankings that have not counted every record
+     * @param retainedBytes the size of the retained records, as {@link #roundSize} gives it
      * @param labels by name; null on a link
      */
     record SiteStatus(
             long clockOffsetMs,
             int laggingSenders,
             SortedMap<Integer, EventCounts> eventCounts,
+            long retainedBytes,
             @Nullable SortedMap<String, String> labels) {
+
+        /** A size has this many significant bits, so that it rarely changes. */
+        private static final int SIZE_BITS = 6;
 
         public static final SiteStatus DEFAULT = new SiteStatus(0, 0, Collections.emptySortedMap(), null);
 
+        /** Creates the status of a site without retained records. */
+        public SiteStatus(
+                long clockOffsetMs,
+                int laggingSenders,
+                SortedMap<Integer, EventCounts> eventCounts,
+                @Nullable SortedMap<String, String> labels) {
+            this(clockOffsetMs, laggingSenders, eventCounts, 0, labels);
+        }
+
+        /** Rounds down, by less than a 32nd. */
+        public static long roundSize(long byteCount) {
+            return byteCount & -Math.max(1, Long.highestOneBit(byteCount) >> (SIZE_BITS - 1));
+        }
+
         public SiteStatus withLabels(@Nullable SortedMap<String, String> newLabels) {
-            return new SiteStatus(clockOffsetMs, laggingSenders, eventCounts, newLabels);
+            return new SiteStatus(clockOffsetMs, laggingSenders, eventCounts, retainedBytes, newLabels);
         }
     }
 

@@ -33,6 +33,8 @@ public final class ReportCodec {
         TICK_WITH_STATUS
     }
 
+    private static final int SHIFT_BITS = 6;
+
     private ReportCodec() {}
 
     static void writeReport(BitWriter writer, Report report) {
@@ -112,6 +114,11 @@ public final class ReportCodec {
             writer.writeBits(entry.getKey(), Integer.SIZE - 1);
             entry.getValue().write(writer);
         });
+        int shift = status.retainedBytes() == 0 ? 0 : Long.numberOfTrailingZeros(status.retainedBytes());
+        writer.writeUnsigned(status.retainedBytes() >> shift);
+        if (status.retainedBytes() > 0) {
+            writer.writeBits(shift, SHIFT_BITS);
+        }
         writer.writeBoolean(status.labels() != null);
         if (status.labels() != null) {
             Labels.writeLabels(writer, status.labels());
@@ -127,8 +134,14 @@ public final class ReportCodec {
                 remaining--) {
             eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
         }
+        long mantissa = reader.readUnsigned();
+        long retainedBytes = mantissa == 0 ? 0 : mantissa << reader.readBits(SHIFT_BITS);
         return new SiteStatus(
-                clockOffsetMs, laggingSenders, eventCounts, reader.readBoolean() ? Labels.readLabels(reader) : null);
+                clockOffsetMs,
+                laggingSenders,
+                eventCounts,
+                retainedBytes,
+                reader.readBoolean() ? Labels.readLabels(reader) : null);
     }
 
     /** The last payload needs no length. */

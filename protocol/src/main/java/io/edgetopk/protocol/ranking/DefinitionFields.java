@@ -23,7 +23,9 @@ final class DefinitionFields {
             "grace",
             "k",
             "exact_counts",
-            "sites", "ttl", "backfill");
+            "sites",
+            "ttl",
+            "backfill");
 
     private final Map<String, ?> fields;
 
@@ -45,7 +47,8 @@ final class DefinitionFields {
                 reader.readValue("k", Integer.class, "an integer", RankingDefinition.DEFAULT_K),
                 reader.readValue("exact_counts", Boolean.class, "true or false", false),
                 reader.readSiteLabels(),
-                reader.readTtl(), reader.readBackfill());
+                reader.readTtl(),
+                reader.readBackfill());
     }
 
     static Map<String, Object> writeDefinition(RankingDefinition definition) {
@@ -77,9 +80,11 @@ final class DefinitionFields {
         if (definition.ttlMs() != RankingDefinition.NO_TTL) {
             fields.put("ttl", Durations.formatDuration(definition.ttlMs()));
         }
-if (definition.backfillMs() != RankingDefinition.DEFAULT_BACKFILL) {
-fields.put("backfill", definition.backfillMs() == 0 ? "none" : Durations.formatDuration(definition.backfillMs()));
-}
+        if (definition.backfillMs() != RankingDefinition.DEFAULT_BACKFILL) {
+            fields.put(
+                    "backfill",
+                    definition.backfillMs() == 0 ? "none" : Durations.formatDuration(definition.backfillMs()));
+        }
         return fields;
     }
 
@@ -151,13 +156,15 @@ fields.put("backfill", definition.backfillMs() == 0 ? "none" : Durations.formatD
     }
 
     private long readBackfill() {
-if (fields.get("backfill") == null) {
-return RankingDefinition.DEFAULT_BACKFILL;
-}
-return readText("backfill", "").equalsIgnoreCase("none") ? 0 : readDuration("backfill", "none, or a duration such as 10m");
-}
+        if (fields.get("backfill") == null) {
+            return RankingDefinition.DEFAULT_BACKFILL;
+        }
+        return readText("backfill", "").equalsIgnoreCase("none")
+                ? 0
+                : readDuration("backfill", "none, or a duration such as 10m");
+    }
 
-private long readGrace() {
+    private long readGrace() {
         return fields.get("grace") == null
                 ? Window.Calendar.DEFAULT_GRACE_MS
                 : readDuration("grace", "a duration from 0s to 1d");

@@ -38,7 +38,7 @@ public record OmittedSettings(boolean k, boolean exactCounts, boolean grace, boo
                 (exactCounts ? existing : requested).exactCounts(),
                 requested.siteLabels(),
                 (ttl ? existing : requested).ttlMs(),
-(requested.backfillMs() == RankingDefinition.DEFAULT_BACKFILL ? existing : requested).backfillMs());
+                (requested.backfillMs() == RankingDefinition.DEFAULT_BACKFILL ? existing : requested).backfillMs());
     }
 
     public void write(BitWriter writer) {

@@ -55,8 +55,8 @@ public record RankingCatalog(
 
     public static final long UNKNOWN_TIME = 0;
 
-/** A reachable site has applied a new retention after this time, by its own clock and the resolution of its times. */
-private static final long RETENTION_START_DELAY_MS = 5000;
+    /** A reachable site has applied a new retention after this time, by its own clock and the resolution of its times. */
+    private static final long RETENTION_START_DELAY_MS = 5000;
 
     public static final RankingCatalog INITIAL = new RankingCatalog(
             0,
@@ -76,10 +76,21 @@ private static final long RETENTION_START_DELAY_MS = 5000;
      * @param isCreationTimeConfirmed true if the sites' clocks show that {@code createdAtMs} is not ahead
      */
     public record Entry(
-            int id, String name, RankingDefinition definition, long createdAtMs, Map<String, Long> absentWatermarks, long countedFromMs, boolean isCreationTimeConfirmed) {
-public Entry(int id, String name, RankingDefinition definition, long createdAtMs, Map<String, Long> absentWatermarks) {
-this(id, name, definition, createdAtMs, absentWatermarks, createdAtMs, false);
-}
+            int id,
+            String name,
+            RankingDefinition definition,
+            long createdAtMs,
+            Map<String, Long> absentWatermarks,
+            long countedFromMs,
+            boolean isCreationTimeConfirmed) {
+        public Entry(
+                int id,
+                String name,
+                RankingDefinition definition,
+                long createdAtMs,
+                Map<String, Long> absentWatermarks) {
+            this(id, name, definition, createdAtMs, absentWatermarks, createdAtMs, false);
+        }
 
         public Entry(int id, String name, RankingDefinition definition, long createdAtMs) {
             this(id, name, definition, createdAtMs, Map.of());
@@ -90,10 +101,10 @@ this(id, name, definition, createdAtMs, absentWatermarks, createdAtMs, false);
         }
 
         public boolean hasBackfill() {
-return countedFromMs < createdAtMs;
-}
+            return countedFromMs < createdAtMs;
+        }
 
-public boolean isInternal() {
+        public boolean isInternal() {
             return definition.window() instanceof Window.Closing
                     || !definition.window().isLogged();
         }
@@ -113,14 +124,14 @@ public boolean isInternal() {
             return definition.selectsSite(labels) || retainedCountsIds.contains(getCountsId());
         }
 
-private Entry withDefinition(RankingDefinition next) {
-return new Entry(id, name, next, createdAtMs, absentWatermarks, countedFromMs, isCreationTimeConfirmed);
-}
+        private Entry withDefinition(RankingDefinition next) {
+            return new Entry(id, name, next, createdAtMs, absentWatermarks, countedFromMs, isCreationTimeConfirmed);
+        }
 
-/** Returns an internal entry of the same ranking. */
-private Entry deriveEntry(int newId, String newName, RankingDefinition next) {
-return new Entry(newId, newName, next, createdAtMs, Map.of(), countedFromMs, isCreationTimeConfirmed);
-}
+        /** Returns an internal entry of the same ranking. */
+        private Entry deriveEntry(int newId, String newName, RankingDefinition next) {
+            return new Entry(newId, newName, next, createdAtMs, Map.of(), countedFromMs, isCreationTimeConfirmed);
+        }
     }
 
     public RankingCatalog {
@@ -187,11 +198,14 @@ return new Entry(newId, newName, next, createdAtMs, Map.of(), countedFromMs, isC
     }
 
     /** Returns true if the sites retain every field that {@code definition} reads. */
-public boolean retainsFieldsOf(RankingDefinition definition) {
-return findRetention().filter(retention -> retention.definition().projection().keyFields().containsAll(definition.listFieldNames())).isPresent();
-}
+    public boolean retainsFieldsOf(RankingDefinition definition) {
+        return findRetention()
+                .filter(retention ->
+                        retention.definition().projection().keyFields().containsAll(definition.listFieldNames()))
+                .isPresent();
+    }
 
-/** Returns the catalog without the entries whose counts no log keeps. */
+    /** Returns the catalog without the entries whose counts no log keeps. */
     public RankingCatalog selectLogged() {
         List<Entry> logged = allEntries.stream()
                 .filter(entry -> entry.definition().window().isLogged())
@@ -255,7 +269,14 @@ return findRetention().filter(retention -> retention.definition().projection().k
         RankingCatalog updated = withEntry(
                 newVersion,
                 existing.map(old -> old.withDefinition(definition))
-                        .orElseGet(() -> new Entry(createId(newVersion, definition), name, definition, createdAtMs, Map.of(), computeCountedFromMs(definition, createdAtMs), false)));
+                        .orElseGet(() -> new Entry(
+                                createId(newVersion, definition),
+                                name,
+                                definition,
+                                createdAtMs,
+                                Map.of(),
+                                computeCountedFromMs(definition, createdAtMs),
+                                false)));
         if (!(definition.window() instanceof Window.Calendar calendar) || calendar.zoneRules() == null) {
             return updated;
         } else if (existing.isEmpty()) {
@@ -267,16 +288,25 @@ return findRetention().filter(retention -> retention.definition().projection().k
     }
 
     /** Adds what the state machine knows at the creation of the ranking {@code name}. */
-public RankingCatalog withCreation(String name, Map<String, Long> absentWatermarks, boolean isTimeConfirmed) {
-Entry entry = findEntry(name).orElseThrow();
-return withEntry(version, new Entry(entry.id(), name, entry.definition(), entry.createdAtMs(), absentWatermarks, entry.countedFromMs(), isTimeConfirmed));
-}
+    public RankingCatalog withCreation(String name, Map<String, Long> absentWatermarks, boolean isTimeConfirmed) {
+        Entry entry = findEntry(name).orElseThrow();
+        return withEntry(
+                version,
+                new Entry(
+                        entry.id(),
+                        name,
+                        entry.definition(),
+                        entry.createdAtMs(),
+                        absentWatermarks,
+                        entry.countedFromMs(),
+                        isTimeConfirmed));
+    }
 
     /** Gives the ranking {@code name} the window {@code calendar}, and a new internal entry for the period at {@code startMs}. */
     public RankingCatalog withClosing(
             int newVersion, String name, Window.Calendar calendar, long startMs, boolean isDue) {
         Entry previous = findEntry(name).orElseThrow();
-Entry ranking = previous.withDefinition(previous.definition().withWindow(calendar));
+        Entry ranking = previous.withDefinition(previous.definition().withWindow(calendar));
         int id = createId(newVersion, ranking.definition());
         int countsId = findClosingEntry(name).map(Entry::getCountsId).orElse(id);
         RankingDefinition closing =
@@ -313,8 +343,8 @@ Entry ranking = previous.withDefinition(previous.definition().withWindow(calenda
                 writer.writeString(absent.getKey());
                 writer.writeUnsigned(absent.getValue());
             });
-writer.writeUnsigned(entry.createdAtMs() - entry.countedFromMs());
-writer.writeBoolean(entry.isCreationTimeConfirmed());
+            writer.writeUnsigned(entry.createdAtMs() - entry.countedFromMs());
+            writer.writeBoolean(entry.isCreationTimeConfirmed());
         });
         writer.writeBoolean(builtInFollowsOptions);
         writer.writeList(sites.values(), site -> site.write(writer));
@@ -341,14 +371,21 @@ writer.writeBoolean(entry.isCreationTimeConfirmed());
     }
 
     private static Entry readEntry(BitReader reader) {
-int id = reader.readInt("ranking id");
-String name = reader.readString();
-RankingDefinition definition = RankingDefinition.read(reader);
-long createdAtMs = reader.readLong();
-return new Entry(id, name, definition, createdAtMs, readWatermarks(reader), createdAtMs - reader.readUnsigned(), reader.readBoolean());
-}
+        int id = reader.readInt("ranking id");
+        String name = reader.readString();
+        RankingDefinition definition = RankingDefinition.read(reader);
+        long createdAtMs = reader.readLong();
+        return new Entry(
+                id,
+                name,
+                definition,
+                createdAtMs,
+                readWatermarks(reader),
+                createdAtMs - reader.readUnsigned(),
+                reader.readBoolean());
+    }
 
-private static Map<String, Long> readWatermarks(BitReader reader) {
+    private static Map<String, Long> readWatermarks(BitReader reader) {
         Map<String, Long> watermarks = new TreeMap<>();
         for (int count = reader.readInt("absent site count"); count > 0; count--) {
             watermarks.put(reader.readString(), reader.readUnsigned());
@@ -364,15 +401,19 @@ private static Map<String, Long> readWatermarks(BitReader reader) {
     }
 
     /** Returns the earliest time that both a new ranking's backfill and the retained records reach. */
-private long computeCountedFromMs(RankingDefinition definition, long createdAtMs) {
-if (!definition.window().isLogged() || !retainsFieldsOf(definition)) {
-return createdAtMs;
-}
-Entry retention = findRetention().orElseThrow();
-long retainedFromMs = Math.max(retention.createdAtMs() + RETENTION_START_DELAY_MS, retention.definition().window().getStartMs(createdAtMs));
-long requestedFromMs = Math.max(definition.computeBackfillStartMs(createdAtMs), definition.window().getStartMs(createdAtMs));
-return Math.min(createdAtMs, Math.max(retainedFromMs, requestedFromMs));
-}
+    private long computeCountedFromMs(RankingDefinition definition, long createdAtMs) {
+        if (!definition.window().isLogged() || !retainsFieldsOf(definition)) {
+            return createdAtMs;
+        }
+        Entry retention = findRetention().orElseThrow();
+        long retainedFromMs = Math.max(
+                retention.createdAtMs() + RETENTION_START_DELAY_MS,
+                retention.definition().window().getStartMs(createdAtMs));
+        long requestedFromMs = Math.max(
+                definition.computeBackfillStartMs(createdAtMs),
+                definition.window().getStartMs(createdAtMs));
+        return Math.min(createdAtMs, Math.max(retainedFromMs, requestedFromMs));
+    }
 
     /**
      * A cluster that is restored from an old disk can repeat a catalog version. The id depends on the definition too,

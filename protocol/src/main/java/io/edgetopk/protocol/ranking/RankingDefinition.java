@@ -25,7 +25,9 @@ public record RankingDefinition(
         Window window,
         int k,
         boolean exactCounts,
-        SortedMap<String, String> siteLabels, long ttlMs, long backfillMs) {
+        SortedMap<String, String> siteLabels,
+        long ttlMs,
+        long backfillMs) {
     public static final long NO_TTL = 0;
 
     /** The whole of a window, and nothing in a ranking over all time. */
@@ -51,8 +53,8 @@ public record RankingDefinition(
         RETENTION,
         /** The time to live precedes the site labels. */
         TTL,
-/** The backfill precedes the time to live. */
-BACKFILL
+        /** The backfill precedes the time to live. */
+        BACKFILL
     }
 
     public RankingDefinition {
@@ -120,14 +122,14 @@ BACKFILL
     }
 
     /** Returns the time from which a ranking that is created at {@code createdAtMs} wants the retained records. */
-public long computeBackfillStartMs(long createdAtMs) {
-if (backfillMs == DEFAULT_BACKFILL) {
-return window.isAllTime() ? createdAtMs : 0;
-}
-return Math.max(0, createdAtMs - backfillMs);
-}
+    public long computeBackfillStartMs(long createdAtMs) {
+        if (backfillMs == DEFAULT_BACKFILL) {
+            return window.isAllTime() ? createdAtMs : 0;
+        }
+        return Math.max(0, createdAtMs - backfillMs);
+    }
 
-/** Returns whether a site with {@code labels} counts and reports this ranking. */
+    /** Returns whether a site with {@code labels} counts and reports this ranking. */
     public boolean selectsSite(Map<String, String> labels) {
         return labels.entrySet().containsAll(siteLabels.entrySet());
     }
@@ -148,10 +150,10 @@ return Math.max(0, createdAtMs - backfillMs);
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
         if (backfillMs != DEFAULT_BACKFILL) {
-writer.writeEnum(Tag.BACKFILL);
-writer.writeUnsigned(backfillMs);
-}
-if (ttlMs != NO_TTL) {
+            writer.writeEnum(Tag.BACKFILL);
+            writer.writeUnsigned(backfillMs);
+        }
+        if (ttlMs != NO_TTL) {
             writer.writeEnum(Tag.TTL);
             writer.writeUnsigned(ttlMs);
         }
@@ -198,10 +200,10 @@ if (ttlMs != NO_TTL) {
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
             Tag tag = reader.readEnum(Tag.class);
-long backfillMs = tag == Tag.BACKFILL ? reader.readUnsigned() : DEFAULT_BACKFILL;
-tag = tag == Tag.BACKFILL ? reader.readEnum(Tag.class) : tag;
-long ttlMs = tag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
-tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
+            long backfillMs = tag == Tag.BACKFILL ? reader.readUnsigned() : DEFAULT_BACKFILL;
+            tag = tag == Tag.BACKFILL ? reader.readEnum(Tag.class) : tag;
+            long ttlMs = tag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
+            tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
             SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
             Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
                 case SITE_LABELS, TTL, BACKFILL ->
@@ -220,7 +222,9 @@ tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
                     window,
                     reader.readInt("k"),
                     reader.readBoolean(),
-                    siteLabels, ttlMs, backfillMs);
+                    siteLabels,
+                    ttlMs,
+                    backfillMs);
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
         }

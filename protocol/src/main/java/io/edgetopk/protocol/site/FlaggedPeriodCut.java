@@ -20,16 +20,17 @@ record FlaggedPeriodCut(Cut source, Window.Closing period, boolean isUnconfirmed
     public Coverage getCoverage() {
         Coverage coverage = source.getCoverage();
         return new Coverage(
-                coverage.first(),
-                coverage.watermark(),
-                coverage.progress(),
-                coverage.total(),
-                coverage.weighted(),
-                coverage.stopped(),
-                coverage.windowStartMs(),
-                isUnconfirmed ? period.getPaneEndMs(period.getEndMs()) : coverage.windowEndMs(),
-                coverage.mergedLogs(),
-                coverage.lacksInput() || hasLaggingSender).withGaps(coverage.gaps());
+                        coverage.first(),
+                        coverage.watermark(),
+                        coverage.progress(),
+                        coverage.total(),
+                        coverage.weighted(),
+                        coverage.stopped(),
+                        coverage.windowStartMs(),
+                        isUnconfirmed ? period.getPaneEndMs(period.getEndMs()) : coverage.windowEndMs(),
+                        coverage.mergedLogs(),
+                        coverage.lacksInput() || hasLaggingSender)
+                .withGaps(coverage.gaps());
     }
 
     @Override

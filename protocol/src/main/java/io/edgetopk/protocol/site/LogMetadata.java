@@ -23,4 +23,9 @@ public interface LogMetadata {
 
     /** Returns the last saved registration, or nothing for a log that no coordinator has accepted yet. */
     Optional<Registration> getRegistration();
+
+    /** Returns the size of the retained records. */
+    default long getRetainedBytes() {
+        return 0;
+    }
 }

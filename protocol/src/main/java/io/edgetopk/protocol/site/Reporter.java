@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ final class Reporter {
     /** A frame waits this long for a certificate in progress. At a loaded site one takes 20 to 65 ms on average. */
     static final long MAX_FRAME_DELAY_MS = 150;
 
-    /** Event counts are for operators, and are sent at most this often. */
+    /** Event counts and sizes are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
 
     /** Allows for a tick and a round trip. */
@@ -56,6 +57,7 @@ final class Reporter {
     private final Map<Integer, RankingReporter> rankings = new LinkedHashMap<>();
 
     private final InputProgress input;
+    private final LongSupplier retainedBytes;
     private final LeaderClock clock;
     private final long clusterId;
     private final long sessionNumber;
@@ -76,8 +78,15 @@ final class Reporter {
 
     private long nextStatusMs = Long.MIN_VALUE;
 
-    Reporter(SiteSettings settings, Resume resume, EventClock eventClock, InputProgress input, long nowMs) {
+    Reporter(
+            SiteSettings settings,
+            Resume resume,
+            EventClock eventClock,
+            InputProgress input,
+            LongSupplier retainedBytes,
+            long nowMs) {
         this.input = input;
+        this.retainedBytes = retainedBytes;
         clock = new LeaderClock(resume.schedule(), eventClock, nowMs);
         clusterId = resume.clusterId();
         sessionNumber = resume.sessionNumber();
@@ -266,11 +275,12 @@ final class Reporter {
                             || !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
                     .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
         }
-        SiteStatus status = new SiteStatus(clockOffsetMs, laggingSenderCount, eventCounts, null);
+        SiteStatus status = new SiteStatus(
+                clockOffsetMs, laggingSenderCount, eventCounts, SiteStatus.roundSize(retainedBytes.getAsLong()), null);
         if (status.equals(sentStatus)) {
             return null;
         }
-        nextStatusMs = eventCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
+        nextStatusMs = eventCounts.isEmpty() && status.retainedBytes() == 0 ? nowMs : nowMs + STATUS_INTERVAL_MS;
 
         sentStatus = status;
         return status;

@@ -378,7 +378,8 @@ public final class SiteProtocol implements LinkProtocol {
         gate.handleSession();
         dropDeletedStreams(counted, output);
         boolean offersDirectLinks = locator.isRelayed(linkId) && locator.isNewLeader(linkId, resume.term());
-        Reporter started = diverged ? null : new Reporter(settings, resume, eventClock, input, nowMs);
+        Reporter started =
+                diverged ? null : new Reporter(settings, resume, eventClock, input, log::getRetainedBytes, nowMs);
         if (started == null || startStreams(started, counted.entries(), resume.streams(), OptionalLong.empty())) {
             send(linkId, new Resumed(resume.term(), resume.sessionNumber(), diverged), Delivery.STREAM, output);
             reporter = started;

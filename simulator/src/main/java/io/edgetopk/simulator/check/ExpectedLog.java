@@ -1,7 +1,7 @@
 package io.edgetopk.simulator.check;
 
-import io.edgetopk.protocol.coordinator.state.LateAdoptions;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.state.LateAdoptions;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.simulator.core.Clock;
@@ -84,7 +84,7 @@ public final class ExpectedLog {
 
     private final Map<Batch, Long> timeErrorsMs = new LinkedHashMap<>();
     private long branchStartedAtUs = Long.MIN_VALUE;
-private boolean hasRetainedRecords;
+    private boolean hasRetainedRecords;
 
     public ExpectedLog(String siteId) {
         this.siteId = siteId;
@@ -205,21 +205,24 @@ private boolean hasRetainedRecords;
     }
 
     /** Records that the site has been given records to retain, from which a backfill can lower a ranking's first position. */
-public void recordRetention() {
-hasRetainedRecords = true;
-}
+    public void recordRetention() {
+        hasRetainedRecords = true;
+    }
 
-boolean hasRetainedRecords() {
-return hasRetainedRecords;
-}
+    boolean hasRetainedRecords() {
+        return hasRetainedRecords;
+    }
 
-/** Returns an event that {@code site} neither covers nor has in its gap, and that is dated in {@code [fromMs, untilMs)}. */
-Optional<Event> findUnfilledEvent(Answer.Site site, long fromMs, long untilMs) {
-long endPosition = site.gapFirst() == LateAdoptions.NO_GAP ? site.first() : site.gapFirst();
-return listEvents(site.watermark()).stream().limit(endPosition - 1).filter(event -> event.timeMs() >= fromMs && event.timeMs() < untilMs).findFirst();
-}
+    /** Returns an event that {@code site} neither covers nor flags, and that is dated in {@code [fromMs, untilMs)}. */
+    Optional<Event> findUnfilledEvent(Answer.Site site, long fromMs, long untilMs) {
+        long endPosition = site.gapFirst() == LateAdoptions.NO_GAP ? site.first() : site.gapFirst();
+        return listEvents(site.watermark()).stream()
+                .limit(endPosition - 1)
+                .filter(event -> event.timeMs() >= Math.max(fromMs, site.lostBeforeMs()) && event.timeMs() < untilMs)
+                .findFirst();
+    }
 
-public boolean hasReplacedDisk() {
+    public boolean hasReplacedDisk() {
         return branchStartedAtUs != Long.MIN_VALUE;
     }
 

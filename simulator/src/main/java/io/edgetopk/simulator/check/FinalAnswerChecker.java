@@ -44,8 +44,8 @@ public final class FinalAnswerChecker {
             throw new PromiseViolation("final: " + id + " has a second answer: " + proof + " after " + seen);
         } else if (seen == null) {
             checkCounts(id, proof, definition);
-checkBackfill(id, proof, definition);
-if (proof.isComplete()) {
+            checkBackfill(id, proof, definition);
+            if (proof.isComplete()) {
                 expectedLogs.keySet().forEach(siteId -> checkCoverage(id, proof, definition, siteId, areClocksRight));
             }
         }
@@ -94,18 +94,20 @@ if (proof.isComplete()) {
     }
 
     private void checkBackfill(AnswerId id, PeriodProof proof, RankingDefinition definition) {
-long fromMs = Math.max(proof.countedFromMs(), proof.window().startMs());
-for (Answer.Site site : proof.answer().sites()) {
-ExpectedLog log = ExpectedLog.find(expectedLogs, site.id());
-if (proof.countedFromMs() < proof.createdAtMs() && log.labels.wasAlwaysSelected(definition) && (site.mergedInto() == null || site.generation() == 1)) {
-log.findUnfilledEvent(site, fromMs, proof.window().getEndMs()).ifPresent(event -> {
-throw new PromiseViolation("final: " + id + " omits " + event + " outside the gap of " + site);
-});
-}
-}
-}
+        long fromMs = Math.max(proof.countedFromMs(), proof.window().startMs());
+        for (Answer.Site site : proof.answer().sites()) {
+            ExpectedLog log = ExpectedLog.find(expectedLogs, site.id());
+            if (proof.countedFromMs() < proof.createdAtMs()
+                    && log.labels.wasAlwaysSelected(definition)
+                    && (site.mergedInto() == null || site.generation() == 1)) {
+                log.findUnfilledEvent(site, fromMs, proof.window().getEndMs()).ifPresent(event -> {
+                    throw new PromiseViolation("final: " + id + " omits " + event + " outside the gap of " + site);
+                });
+            }
+        }
+    }
 
-/** The producer reports its lag, so a period has every batch that was created by the end of its grace. */
+    /** The producer reports its lag, so a period has every batch that was created by the end of its grace. */
     private void checkCoverage(
             AnswerId id, PeriodProof proof, RankingDefinition definition, String siteId, boolean areClocksRight) {
         ExpectedLog log = Objects.requireNonNull(expectedLogs.get(siteId));

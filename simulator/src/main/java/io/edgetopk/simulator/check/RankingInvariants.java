@@ -191,7 +191,7 @@ public final class RankingInvariants {
         Optional.ofNullable(ranking.prefixAnswer()).ifPresent(prefixSeries::checkNext);
         Optional.ofNullable(ranking.currentAnswer()).ifPresent(currentSeries::checkNext);
         checkCurrentView(ranking);
-        checkCertificates(protocol, name); 
+        checkCertificates(protocol, name);
         checkVerifications(
                 protocol.listVerifications(name), ranking.definition().exactCounts());
     }
@@ -316,7 +316,7 @@ public final class RankingInvariants {
             if (answer != null) {
                 checkStaleFlags(answer, entry.stampedAtUs());
                 answer.sites().forEach(site -> checkGap(answer, site));
-answer.sites().forEach(site -> checkBackfill(ranking, answer, site));
+                answer.sites().forEach(site -> checkBackfill(ranking, answer, site));
                 windowInvariants.checkAnswer(answer, Clock.toTrueEpochMs(entry.stampedAtUs()));
             }
         }
@@ -336,15 +336,20 @@ answer.sites().forEach(site -> checkBackfill(ranking, answer, site));
     }
 
     /** An event from the start of the backfill on is counted, or in the gap. A rebuild can forget the gap of a merged site. */
-private void checkBackfill(RankingStatus ranking, Answer answer, Answer.Site site) {
-if (ranking.backfill() != null && !hasLackedLabels(site.id()) && !(site.mergedInto() != null && (isRebuilt || site.generation() > 1))) {
-getExpectedLog(site.id()).findUnfilledEvent(site, Math.max(ranking.getCountedFromMs(), site.windowStartMs()), Long.MAX_VALUE).ifPresent(event -> {
-throw new PromiseViolation("P4 backfill: version=" + answer.version() + " omits " + event + " outside the gap of " + site);
-});
-}
-}
+    private void checkBackfill(RankingStatus ranking, Answer answer, Answer.Site site) {
+        if (ranking.backfill() != null
+                && !hasLackedLabels(site.id())
+                && !(site.mergedInto() != null && (isRebuilt || site.generation() > 1))) {
+            getExpectedLog(site.id())
+                    .findUnfilledEvent(site, Math.max(ranking.getCountedFromMs(), site.windowStartMs()), Long.MAX_VALUE)
+                    .ifPresent(event -> {
+                        throw new PromiseViolation("P4 backfill: version=" + answer.version() + " omits " + event
+                                + " outside the gap of " + site);
+                    });
+        }
+    }
 
-/** Returns whether wrong clocks or a late adoption excuse a stale flag on {@code site}, which {@code answer} lists. */
+    /** Returns whether wrong clocks or a late adoption excuse a stale flag on {@code site}, which {@code answer} lists. */
     public boolean excusesStaleFlag(Answer answer, Answer.Site site) {
         return windowInvariants.excusesStaleFlag(answer, site);
     }
@@ -405,14 +410,16 @@ throw new PromiseViolation("P4 backfill: version=" + answer.version() + " omits 
                     .orElseThrow(() -> new PromiseViolation("P4: version=" + answer.version() + " excludes " + before));
             // A group that is being saved at the adoption moves the start of a range that is still empty.
             // A backfill lowers it, and a restored disk can lack the last steps of that.
-ExpectedLog expectedLog = getExpectedLog(before.id());
-boolean isBackfilled = expectedLog.hasRetainedRecords() && (after.first() < before.first() || expectedLog.hasReplacedDisk());
-boolean isFirstChanged = before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
+            ExpectedLog expectedLog = getExpectedLog(before.id());
+            boolean isBackfilled = expectedLog.hasRetainedRecords()
+                    && (after.first() < before.first() || expectedLog.hasReplacedDisk());
+            boolean isFirstChanged =
+                    before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
             if (after.generation() == before.generation()
                     && (isFirstChanged || after.windowStartMs() < before.windowStartMs())) {
                 throw new PromiseViolation("P3: version=" + answer.version() + " has " + after
                         + ", which starts elsewhere than " + before);
-}
+            }
             if (after.generation() == before.generation()
                     && !expectedLog.includes(
                             expectedLog.findBatch(after.watermark()), expectedLog.findBatch(before.watermark()))) {

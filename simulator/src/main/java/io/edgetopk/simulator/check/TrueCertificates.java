@@ -133,7 +133,7 @@ final class TrueCertificates {
     private void checkEntry(Certificate certificate, Entry entry) {
         long count = counts[getKeyId(entry)];
         if (count < certificate.getLowerBound(entry) || count > certificate.getUpperBound(entry)) {
-            throw createViolation(entry + " has count=" + count + ", outside its guard" );
+            throw createViolation(entry + " has count=" + count + ", outside its guard");
         }
         hasHadRoundedCount |= certificate.getAnchorError(entry) > 0 && count != certificate.getEstimate(entry);
         int predecessorIndex = certificate.findIndex(entry.predecessor());

@@ -44,8 +44,8 @@ public enum Feature {
     QUERY,
     /** The same for a query that lacked a site, a range of positions, or the proof of its last ranks. */
     INCOMPLETE_QUERY,
-/** A site has added retained records to a ranking. */
-BACKFILL,
+    /** A site has added retained records to a ranking. */
+    BACKFILL,
     /** A link to the leader lost a TCP keepalive. */
     LOST_KEEPALIVE
 }

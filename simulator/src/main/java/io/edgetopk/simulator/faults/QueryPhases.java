@@ -1,8 +1,5 @@
 package io.edgetopk.simulator.faults;
 
-import io.edgetopk.protocol.coordinator.state.LateAdoptions;
-import io.edgetopk.protocol.coordinator.RankingStatus;
-import io.edgetopk.protocol.ranking.Labels;
 import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
@@ -12,10 +9,13 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
+import io.edgetopk.protocol.coordinator.state.LateAdoptions;
 import io.edgetopk.protocol.ranking.KeyMatch;
+import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
@@ -43,8 +43,8 @@ final class QueryPhases {
     private static final double PURGE_PROBABILITY = 0.03;
     private static final double CANCEL_PROBABILITY = 0.05;
     private static final double BACKFILL_PROBABILITY = 0.25;
-private static final String BACKFILLED_NAME = "backfilled";
-private static final int MAX_INTERVAL_MS = 30_000;
+    private static final String BACKFILLED_NAME = "backfilled";
+    private static final int MAX_INTERVAL_MS = 30_000;
     private static final int MAX_RUNNING_COUNT = 3;
     private static final Window.Retention RETENTION = new Window.Retention(60_000, 1 << 20);
 
@@ -52,9 +52,9 @@ private static final int MAX_INTERVAL_MS = 30_000;
     private static final long QUERY_TIMEOUT_US = 12 * SECOND_US;
 
     /** Each step has a background task of up to 2 s, and can wait for a spill. */
-private static final long BACKFILL_TIMEOUT_US = 30 * SECOND_US;
+    private static final long BACKFILL_TIMEOUT_US = 30 * SECOND_US;
 
-private final SimulationContext context;
+    private final SimulationContext context;
     private final QueryChecker checker;
     /** Separate, so that the runs without queries do not depend on them. */
     private final RandomGenerator random;
@@ -64,7 +64,7 @@ private final SimulationContext context;
     private final Map<String, Long> startTimesUs = new LinkedHashMap<>();
 
     private boolean startsQueries = true;
-private boolean createsRankings = true;
+    private boolean createsRankings = true;
 
     QueryPhases(SimulationContext context, QueryChecker checker, long seed) {
         this.context = context;
@@ -84,10 +84,10 @@ private boolean createsRankings = true;
     }
 
     void stopCreatingRankings() {
-createsRankings = false;
-}
+        createsRankings = false;
+    }
 
-/** Checks the results that a replica has after an entry. */
+    /** Checks the results that a replica has after an entry. */
     void checkResults(CoordinatorProtocol protocol) {
         for (RankingCatalog.Entry entry : protocol.getCatalog().listQueries()) {
             String queryId = entry.name().substring(RankingCatalog.QUERY_PREFIX.length());
@@ -133,7 +133,7 @@ createsRankings = false;
             long fromMs = getNowMs() + 6000;
             context.scheduler.runFor(9 * SECOND_US);
             checkLiveQuery(startQuery(fromMs, getNowMs()), liveness);
-checkLiveBackfill(getNowMs() - fromMs, liveness);
+            checkLiveBackfill(getNowMs() - fromMs, liveness);
         }
         cancelQueries(liveness);
     }
@@ -169,18 +169,32 @@ checkLiveBackfill(getNowMs() - fromMs, liveness);
     }
 
     /** Without faults, every running site must fill a new ranking from a recent interval on. */
-private void checkLiveBackfill(long maxBackfillMs, Liveness liveness) {
-String name = "filled";
-context.submitToLeader(Commands.putRanking(name, new RankingDefinition(RecordProjection.KEY, Window.ALL, 5, false, Labels.NONE, RankingDefinition.NO_TTL, maxBackfillMs / 1000 * 1000)));
-liveness.waitUntil("a backfill without a gap", BACKFILL_TIMEOUT_US + liveness.getProgressTimeoutUs(), () -> {
-RankingStatus ranking = context.checker.getRankings().get(name);
-Answer answer = ranking == null || ranking.backfill() == null ? null : ranking.reachableAnswer();
-return answer != null && context.getRunningSites().stream().allMatch(running -> answer.sites().stream().anyMatch(site -> site.id().equals(running.getId()) && !site.stale() && site.gapFirst() == LateAdoptions.NO_GAP));
-});
-context.submitToLeader(Commands.deleteRanking(name));
-}
+    private void checkLiveBackfill(long maxBackfillMs, Liveness liveness) {
+        String name = "filled";
+        context.submitToLeader(Commands.putRanking(
+                name,
+                new RankingDefinition(
+                        RecordProjection.KEY,
+                        Window.ALL,
+                        5,
+                        false,
+                        Labels.NONE,
+                        RankingDefinition.NO_TTL,
+                        maxBackfillMs / 1000 * 1000)));
+        liveness.waitUntil("a backfill without a gap", BACKFILL_TIMEOUT_US + liveness.getProgressTimeoutUs(), () -> {
+            RankingStatus ranking = context.checker.getRankings().get(name);
+            Answer answer = ranking == null || ranking.backfill() == null ? null : ranking.reachableAnswer();
+            return answer != null
+                    && context.getRunningSites().stream()
+                            .allMatch(running -> answer.sites().stream()
+                                    .anyMatch(site -> site.id().equals(running.getId())
+                                            && !site.stale()
+                                            && site.gapFirst() == LateAdoptions.NO_GAP));
+        });
+        context.submitToLeader(Commands.deleteRanking(name));
+    }
 
-private void cancelQueries(Liveness liveness) {
+    private void cancelQueries(Liveness liveness) {
         listRunningIds().forEach(queryId -> submitCommand(QueryCommand.ofCancel(queryId)));
         liveness.waitUntil(
                 "the end of all queries",
@@ -204,8 +218,11 @@ private void cancelQueries(Liveness liveness) {
         } else if (!startsQueries) {
             return;
         } else if (createsRankings && drawChance(random, BACKFILL_PROBABILITY)) {
-context.submitToLeader(protocol.getCatalog().findEntry(BACKFILLED_NAME).isPresent() && random.nextBoolean() ? Commands.deleteRanking(BACKFILLED_NAME) : RankingCommands.drawBackfilledCreation(random, BACKFILLED_NAME));
-} else if (drawChance(random, PURGE_PROBABILITY)) {
+            context.submitToLeader(
+                    protocol.getCatalog().findEntry(BACKFILLED_NAME).isPresent() && random.nextBoolean()
+                            ? Commands.deleteRanking(BACKFILLED_NAME)
+                            : RankingCommands.drawBackfilledCreation(random, BACKFILLED_NAME));
+        } else if (drawChance(random, PURGE_PROBABILITY)) {
             submitCommand(QueryCommand.ofPurge(createQueryId()));
         } else if (!runningIds.isEmpty() && drawChance(random, CANCEL_PROBABILITY)) {
             submitCommand(QueryCommand.ofCancel(drawElement(random, runningIds)));

@@ -66,13 +66,21 @@ final class RankingCommands {
     }
 
     /** Creates a ranking with any backfill, including none and the default. */
-static byte[] drawBackfilledCreation(RandomGenerator random, String name) {
-long backfillMs = drawElement(random, List.of(RankingDefinition.DEFAULT_BACKFILL, 0L, 4000L, 20_000L));
-return Commands.putRanking(name, new RankingDefinition(random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED, drawElement(random, WINDOWS), drawLogUniform(random, 1, 50), false,
-new TreeMap<>(drawChance(random, 0.15) ? REGION : Map.of()), RankingDefinition.NO_TTL, backfillMs));
-}
+    static byte[] drawBackfilledCreation(RandomGenerator random, String name) {
+        long backfillMs = drawElement(random, List.of(RankingDefinition.DEFAULT_BACKFILL, 0L, 4000L, 20_000L));
+        return Commands.putRanking(
+                name,
+                new RankingDefinition(
+                        random.nextBoolean() ? RecordProjection.KEY : Event.WEIGHTED,
+                        drawElement(random, WINDOWS),
+                        drawLogUniform(random, 1, 50),
+                        false,
+                        new TreeMap<>(drawChance(random, 0.15) ? REGION : Map.of()),
+                        RankingDefinition.NO_TTL,
+                        backfillMs));
+    }
 
-static byte[] drawCalendarCreation(RandomGenerator random) {
+    static byte[] drawCalendarCreation(RandomGenerator random) {
         return drawCalendarCreation(random, drawName(random), PERIOD_END_SECONDS);
     }
 

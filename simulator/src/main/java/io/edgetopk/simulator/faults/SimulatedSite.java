@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 abstract class SimulatedSite extends StorageServer {
     private static final double RESPONSE_LOSS_RATE = 0.05;
     private static final double REGION_CHANGE_RATE = 0.2;
-private static final double BACKFILL_TURN_RATE = 0.8;
+    private static final double BACKFILL_TURN_RATE = 0.8;
     private static final long MAX_MERGE_STEP_INTERVAL_US = 200 * MILLISECOND_US;
 
     final ExpectedLog expectedLog;
@@ -151,28 +151,38 @@ private static final double BACKFILL_TURN_RATE = 0.8;
     }
 
     private void scheduleCommit(SimulatedProcess process, SiteStore store, SimulatedCommitter committer) {
-        process.schedule(random.nextLong(isMerging() || store.isBackfilling() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs), () -> {
-            producer.abandonMistimedBatches(store.getWatermark());
-            boolean acceptsEvents = node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
-            knowsTrueTime |= acceptsEvents && node.hasLeader() && context.clocks.areRightSince(getId(), servingSinceUs);
-            boolean yieldsToBackfill = store.isBackfilling() && drawChance(random, BACKFILL_TURN_RATE);
-for (int i = acceptsEvents && producing && maxBatchSize > 0 && !yieldsToBackfill ? random.nextInt(1, 3) : 0; i > 0; i--) {
-                addBatch();
-            }
-            boolean hasMergeStep = isMerging() && !sendMergeRequest();
-            if (acceptsEvents && (hasPendingBatches() || hasMergeStep)) {
-                if (hasMergeStep && (!hasPendingBatches() || random.nextBoolean())) {
-                    appendMergeStep(process, store, committer);
-                } else {
-                    appendPendingBatches(process, store, committer);
-                }
-                committer.commitGroup();
-} else if (acceptsEvents && store.appendBackfillStep(() -> scheduleCommit(process, store, committer))) {
-context.features.add(Feature.BACKFILL);
-committer.commitGroup();
-} else { scheduleCommit(process, store, committer);
-            }
-        });
+        process.schedule(
+                random.nextLong(isMerging() || store.isBackfilling() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs),
+                () -> {
+                    producer.abandonMistimedBatches(store.getWatermark());
+                    boolean acceptsEvents =
+                            node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
+                    knowsTrueTime |=
+                            acceptsEvents && node.hasLeader() && context.clocks.areRightSince(getId(), servingSinceUs);
+                    boolean yieldsToBackfill = store.isBackfilling() && drawChance(random, BACKFILL_TURN_RATE);
+                    for (int i = acceptsEvents && producing && maxBatchSize > 0 && !yieldsToBackfill
+                                    ? random.nextInt(1, 3)
+                                    : 0;
+                            i > 0;
+                            i--) {
+                        addBatch();
+                    }
+                    boolean hasMergeStep = isMerging() && !sendMergeRequest();
+                    if (acceptsEvents && (hasPendingBatches() || hasMergeStep)) {
+                        if (hasMergeStep && (!hasPendingBatches() || random.nextBoolean())) {
+                            appendMergeStep(process, store, committer);
+                        } else {
+                            appendPendingBatches(process, store, committer);
+                        }
+                        committer.commitGroup();
+                    } else if (acceptsEvents
+                            && store.appendBackfillStep(() -> scheduleCommit(process, store, committer))) {
+                        context.features.add(Feature.BACKFILL);
+                        committer.commitGroup();
+                    } else {
+                        scheduleCommit(process, store, committer);
+                    }
+                });
     }
 
     /** The producer's lag is the age of its oldest batch that has no acknowledgement. */
@@ -236,7 +246,7 @@ committer.commitGroup();
             EventBatch batch = producer.encode(request, hasWeightedRanking);
             if (!store.getProjections().retainedFields().isEmpty()) {
                 batch.setRetainedFields(producer.encodeFields(request));
-expectedLog.recordRetention();
+                expectedLog.recordRetention();
             }
             store.append(batch, result -> {
                 results.add(result);

@@ -132,7 +132,7 @@ public final class Simulation {
         injector.start();
         context.scheduler.runFor(context.random.nextLong(5, 40) * SECOND_US);
         injector.stop();
-context.queries.stopCreatingRankings();
+        context.queries.stopCreatingRankings();
         recoverFromFaults();
         context.periods.waitUntilClosed(liveness);
         liveness.checkFreshness(context.getRunningSites());

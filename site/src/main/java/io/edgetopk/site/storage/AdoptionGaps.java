@@ -1,9 +1,9 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
 import java.util.LinkedHashMap;
@@ -50,27 +50,34 @@ record AdoptionGaps(StoreState state, BatchTimes batchTimes, long toleranceMs) {
     }
 
     /**
-* Returns the first state of each new ranking of {@code next} that has a backfill, by the number that it will get.
-*
-* @param priorTimeMs no position of the log has a later time
-*/
-Map<Integer, BackfillState> findBackfills(Registration next, long priorTimeMs) {
-Map<Integer, BackfillState> backfillsByNumber = new LinkedHashMap<>();
-RankingCatalog catalog = next.getCountedRankings();
-state.getCounts().findNewEntries(catalog).forEach((number, entry) -> {
-long fromMs = entry.definition().computeBackfillStartMs(entry.createdAtMs());
-boolean isRequested = fromMs < entry.createdAtMs();
-boolean isPossible = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME && next.catalog().retainsFieldsOf(entry.definition());
-if ((entry.hasBackfill() || (isPossible && (isRequested || toleranceMs != CATALOG_UPDATE_TOLERANCE_MS)))
-&& wasSelected(entry) && findCalendarCounts(catalog, entry).isEmpty()) {
-backfillsByNumber.put(number, new BackfillState(
-Math.min(fromMs, entry.createdAtMs() - CLOCK_TOLERANCE_MS), priorTimeMs, Math.max(0, entry.createdAtMs() + toleranceMs), findGapEndMs(catalog, entry)));
-}
-});
-return backfillsByNumber;
-}
+     * Returns the first state of each new ranking of {@code next} that has a backfill, by the number that it will get.
+     *
+     * @param priorTimeMs no position of the log has a later time
+     */
+    Map<Integer, BackfillState> findBackfills(Registration next, long priorTimeMs) {
+        Map<Integer, BackfillState> backfillsByNumber = new LinkedHashMap<>();
+        RankingCatalog catalog = next.getCountedRankings();
+        state.getCounts().findNewEntries(catalog).forEach((number, entry) -> {
+            long fromMs = entry.definition().computeBackfillStartMs(entry.createdAtMs());
+            boolean isRequested = fromMs < entry.createdAtMs();
+            boolean isPossible = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME
+                    && next.catalog().retainsFieldsOf(entry.definition());
+            if ((entry.hasBackfill() || (isPossible && (isRequested || toleranceMs != CATALOG_UPDATE_TOLERANCE_MS)))
+                    && wasSelected(entry)
+                    && findCalendarCounts(catalog, entry).isEmpty()) {
+                backfillsByNumber.put(
+                        number,
+                        new BackfillState(
+                                Math.min(fromMs, entry.createdAtMs() - CLOCK_TOLERANCE_MS),
+                                priorTimeMs,
+                                Math.max(0, entry.createdAtMs() + toleranceMs),
+                                findGapEndMs(catalog, entry)));
+            }
+        });
+        return backfillsByNumber;
+    }
 
-/** Returns the start of the last pane that has omitted an event under a shorter grace than that of {@code next}, or 0. */
+    /** Returns the start of the last pane that has omitted an event under a shorter grace than that of {@code next}, or 0. */
     private long findPaneClosedTooEarly(RankingCounts ranking, Window next) {
         long lastMs = 0;
         if (next instanceof Window.Closing closing
@@ -94,17 +101,20 @@ return backfillsByNumber;
             long untilMs = Math.max(countedUntilMs, batchTimes.getMaxTimeMs());
             return untilMs >= closing.startMs() ? untilMs : 0;
         }
-        
+
         boolean isLate = entry.createdAtMs() != RankingCatalog.UNKNOWN_TIME
                 && batchTimes.hasBatchAfter(entry.createdAtMs() + toleranceMs);
         return wasSelected(entry) && isLate && !entry.definition().window().isAllTime() ? batchTimes.getMaxTimeMs() : 0;
     }
 
     private boolean wasSelected(RankingCatalog.Entry entry) {
-return state.getHistory().getRegistration().filter(previous -> entry.definition().selectsSite(previous.labels())).isPresent();
-}
+        return state.getHistory()
+                .getRegistration()
+                .filter(previous -> entry.definition().selectsSite(previous.labels()))
+                .isPresent();
+    }
 
-/** Returns the counts of the ranking whose closing entry is {@code entry}, if the log has them already. */
+    /** Returns the counts of the ranking whose closing entry is {@code entry}, if the log has them already. */
     private Optional<RankingCounts> findCalendarCounts(RankingCatalog catalog, RankingCatalog.Entry entry) {
         return catalog.listRankings().stream()
                 .filter(ranking -> catalog.findClosingEntry(ranking.name()).equals(Optional.of(entry)))

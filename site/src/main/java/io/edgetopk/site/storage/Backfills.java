@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
@@ -54,11 +55,16 @@ final class Backfills {
 
     /** Follows the rankings. A window waits for its first start, and any ranking for a group that preceded its adoption. */
     void startScans() {
-        List.copyOf(scans.keySet()).stream().filter(ranking -> !ranking.needsBackfill()).forEach(this::endScan);
+        List.copyOf(scans.keySet()).stream()
+                .filter(ranking -> !ranking.needsBackfill())
+                .forEach(this::endScan);
         isRunning = false;
         for (RankingCounts ranking : state.getCounts().getRankings()) {
             isRunning |= ranking.needsBackfill();
-            if (ranking.needsBackfill() && ranking.getFirst() <= state.getWatermark() + 1 && ranking.getBackfillStartMs() > 0 && !scans.containsKey(ranking)) {
+            if (ranking.needsBackfill()
+                    && ranking.getFirst() <= state.getWatermark() + 1
+                    && ranking.getBackfillStartMs() > 0
+                    && !scans.containsKey(ranking)) {
                 scans.put(ranking, retained.startBackfillScan(ranking.getDefinition(), ranking.getBackfillStartMs()));
             }
         }
@@ -69,7 +75,9 @@ final class Backfills {
     }
 
     void failAll() {
-        state.getCounts().getRankings().stream().filter(RankingCounts::needsBackfill).forEach(RankingCounts::markBackfillFailed);
+        state.getCounts().getRankings().stream()
+                .filter(RankingCounts::needsBackfill)
+                .forEach(RankingCounts::markBackfillFailed);
         startScans();
     }
 
@@ -88,12 +96,16 @@ final class Backfills {
         if (!ranking.needsBackfill() || ranking.getFirst() != finished.end()) {
             startNextRead();
             return false;
-        } else if (step.getFirst() == finished.end() || step.getFirst() <= state.getBackfillLimit(ranking) || !ranking.canAddWeight(step.getTotal())) {
+        } else if (step.getFirst() == finished.end()
+                || step.getFirst() <= state.getBackfillLimit(ranking)
+                || !ranking.canAddWeight(step.getTotal())) {
             ranking.markBackfillFailed();
             startNextRead();
             return false;
         }
-        if (step.getFirst() > 1 && step.getPriorTimeMs() >= ranking.getBackfillStartMs() && selectRanking() == ranking) {
+        if (step.getFirst() > 1
+                && step.getPriorTimeMs() >= ranking.getBackfillStartMs()
+                && selectRanking() == ranking) {
             startRead(ranking, step.getFirst(), step.getPriorTimeMs());
         }
         group.addBackfillStep(ranking, step, result -> listener.run());
@@ -121,12 +133,16 @@ final class Backfills {
         BackfillStep step = spareStep == null ? new BackfillStep(stepBytes) : spareStep;
         spareStep = null;
         step.reset(end, priorTimeMs);
-        var bounds = new BackfillScan.Bounds(state.getBackfillLimit(ranking), ranking.getBackfillStartMs(), ranking.getWindowStartMs(), ranking.getDefinition().window());
+        var bounds = new BackfillScan.Bounds(
+                state.getBackfillLimit(ranking),
+                ranking.getBackfillStartMs(),
+                ranking.getWindowStartMs(),
+                ranking.getDefinition().window());
         read = new Read(ranking, end, directory.startTask(() -> scan.readStep(bounds, step)));
     }
 
     /** Closing the last handle of a deleted file frees its blocks, which can take long. */
     private void endScan(RankingCounts ranking) {
-        directory.getExecutor().execute(scans.remove(ranking)::close);
+        directory.getExecutor().execute(requireNonNull(scans.remove(ranking))::close);
     }
 }

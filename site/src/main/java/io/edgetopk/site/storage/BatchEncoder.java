@@ -1,12 +1,12 @@
 package io.edgetopk.site.storage;
 
-import it.unimi.dsi.fastutil.longs.LongList;
-import io.edgetopk.site.storage.table.PaneCounts;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.table.KeyColumn;
+import io.edgetopk.site.storage.table.PaneCounts;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -81,25 +81,25 @@ final class BatchEncoder {
     }
 
     /** Writes counts that take no position, as those of a merge or a backfill. */
-void writeCounts(RankingCounts ranking, PaneCounts counts, EventCounts eventCounts) {
-for (int start = 0; start == 0 || start < counts.getSize(); start += ids.length) {
-counts.sliceKeys(start, Math.min(counts.getSize(), start + ids.length), keys);
-state.getCounts().getDictionary().resolveIds(keys, ids);
-events.reset(List.of(ranking));
-for (int index = 0, target = 0; index < keys.getSize(); index++) {
-long pane = counts.getPane(start + index);
-if (index == 0 || pane != counts.getPane(start + index - 1)) {
-target = events.resolveTarget(LongList.of(pane));
-}
-events.addEvent(index, counts.getCount(start + index), target);
-}
-writeIds(ids, keys.getSize());
-LogRecords.writeRankingEvents(output, start == 0 ? eventCounts : NO_EVENTS, events, keys.getSize());
-}
-keys.reset(new byte[0]);
-}
+    void writeCounts(RankingCounts ranking, PaneCounts counts, EventCounts eventCounts) {
+        for (int start = 0; start == 0 || start < counts.getSize(); start += ids.length) {
+            counts.sliceKeys(start, Math.min(counts.getSize(), start + ids.length), keys);
+            state.getCounts().getDictionary().resolveIds(keys, ids);
+            events.reset(List.of(ranking));
+            for (int index = 0, target = 0; index < keys.getSize(); index++) {
+                long pane = counts.getPane(start + index);
+                if (index == 0 || pane != counts.getPane(start + index - 1)) {
+                    target = events.resolveTarget(LongList.of(pane));
+                }
+                events.addEvent(index, counts.getCount(start + index), target);
+            }
+            writeIds(ids, keys.getSize());
+            LogRecords.writeRankingEvents(output, start == 0 ? eventCounts : NO_EVENTS, events, keys.getSize());
+        }
+        keys.reset(new byte[0]);
+    }
 
-/**
+    /**
      * The first event that is saved after its period's grace and the closing delay closes that period permanently, so that it has exactly
      * its events up to one watermark, even if the clock goes back.
      */

@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.retained.BackfillStep;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
@@ -13,6 +12,7 @@ import io.edgetopk.site.storage.dedup.StreamRange;
 import io.edgetopk.site.storage.dedup.StreamState;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.retained.BackfillStep;
 import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.site.storage.retained.RetainedBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -135,13 +135,13 @@ final class CommitGroup implements SenderStates {
     }
 
     /** Adds the counts of {@code step} to {@code ranking}. The step must be alone in its group. */
-void addBackfillStep(RankingCounts ranking, BackfillStep step, Consumer<AppendResult> callback) {
-LogRecords.writeBackfillStep(records, ranking.getNumber(), step.getFirst(), step.getPriorTimeMs());
-encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
-addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
-}
+    void addBackfillStep(RankingCounts ranking, BackfillStep step, Consumer<AppendResult> callback) {
+        LogRecords.writeBackfillStep(records, ranking.getNumber(), step.getFirst(), step.getPriorTimeMs());
+        encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
+        addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
+    }
 
-void addResult(AppendResult result, Consumer<AppendResult> callback) {
+    void addResult(AppendResult result, Consumer<AppendResult> callback) {
         completions.add(new Completion(callback, result));
     }
 
@@ -356,7 +356,7 @@ void addResult(AppendResult result, Consumer<AppendResult> callback) {
     }
 
     /** Returns an upper bound on the times of all events after this group. */
-long getMaxEventTimeMs() {
+    long getMaxEventTimeMs() {
         return Math.max(state.getMaxEventTimeMs(), maxEventTimeMs);
     }
 

@@ -45,7 +45,7 @@ final class DurableSiteStore implements SiteStore {
     private final StoreMaintenance maintenance;
     private final RegistrationWriter registrations;
     private final RetainedRecords retained;
-private final Backfills backfills;
+    private final Backfills backfills;
     private final long logHeadroomBytes;
     private Phase phase = Phase.APPENDING;
     private long commitCount;
@@ -69,7 +69,7 @@ private final Backfills backfills;
                 settings.getQueryTableBytes(),
                 registrations.getCatalog(),
                 this::getLogEnd);
-backfills = new Backfills(state, logged.getDirectory(), retained, settings.getBackfillStepBytes());
+        backfills = new Backfills(state, logged.getDirectory(), retained, settings.getBackfillStepBytes());
     }
 
     static SiteStore startIncarnation(LoggedState logged, StoreSettings settings, RandomGenerator random)
@@ -128,28 +128,28 @@ backfills = new Backfills(state, logged.getDirectory(), retained, settings.getBa
     }
 
     @Override
-public boolean appendBackfillStep(Runnable listener) {
-checkPhase(Phase.APPENDING);
-checkNoUnwrittenBatch();
-if (!backfills.isRunning()) {
-return false;
-} else if (maintenance.isDiskFull()) {
-backfills.failAll(); // The retained records give up their space.
-return false;
-}
-try {
-return maintenance.hasSpareCapacity() && backfills.appendStep(group, listener);
-} catch (IOException e) {
-throw new UncheckedIOException("cannot read the retained records for a backfill", e);
-}
-}
+    public boolean appendBackfillStep(Runnable listener) {
+        checkPhase(Phase.APPENDING);
+        checkNoUnwrittenBatch();
+        if (!backfills.isRunning()) {
+            return false;
+        } else if (maintenance.isDiskFull()) {
+            backfills.failAll(); // The retained records give up their space.
+            return false;
+        }
+        try {
+            return maintenance.hasSpareCapacity() && backfills.appendStep(group, listener);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the retained records for a backfill", e);
+        }
+    }
 
-@Override
-public boolean isBackfilling() {
-return backfills.isRunning();
-}
+    @Override
+    public boolean isBackfilling() {
+        return backfills.isRunning();
+    }
 
-@Override
+    @Override
     public void write() {
         checkPhase(Phase.APPENDING);
         if (group.getRecords().getSize() > 0 && !frames.tryWriteFrame(group.getRecords())) {
@@ -192,9 +192,9 @@ return backfills.isRunning();
         futureEventCount += group.getFutureEventCount();
         frames.applyRecords(group.getRecords());
         group.getRetainedBatches().forEach(retained::addBatch);
-if (backfills.isRunning()) {
-backfills.startScans();
-}
+        if (backfills.isRunning()) {
+            backfills.startScans();
+        }
         group.clearRecords();
         phase = Phase.COUNTED;
     }
@@ -222,8 +222,8 @@ backfills.startScans();
             }
             RankingCounts ranking = getRanking(rankingId);
             long startMs = ranking.getDefinition().window().getPaneStartMs(Math.max(0, windowStartMs));
-// A period's cut stays empty until its backfill has ended, so that the final answer has those events.
-if (startMs > ranking.getWindowStartMs() && !(ranking.isClosing() && ranking.needsBackfill())) {
+            // A period's cut stays empty until its backfill has ended, so that the final answer has those events.
+            if (startMs > ranking.getWindowStartMs() && !(ranking.isClosing() && ranking.needsBackfill())) {
                 LogRecords.writeWindowStart(records, ranking.getNumber(), startMs);
             }
         });
@@ -253,6 +253,11 @@ if (startMs > ranking.getWindowStartMs() && !(ranking.isClosing() && ranking.nee
     @Override
     public long getWatermark() {
         return state.getWatermark();
+    }
+
+    @Override
+    public long getRetainedBytes() {
+        return retained.getStatistics().byteCount();
     }
 
     @Override
@@ -365,7 +370,7 @@ if (startMs > ranking.getWindowStartMs() && !(ranking.isClosing() && ranking.nee
         checkNoUnwrittenBatch();
         registrations.saveRegistration(registration, toleranceMs);
         retained.applyCatalog(registrations.getCatalog());
-backfills.startScans();
+        backfills.startScans();
     }
 
     private Cut sealQueryCut(int rankingId) {

@@ -1,11 +1,11 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.count.BackfillState;
 import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.ProjectionBuffer;
 import io.edgetopk.site.storage.count.RankingCounts;
@@ -65,9 +65,9 @@ final class LogRecords {
     private static final int BATCH_TIMES = 21;
     private static final int RANKING_EVENTS = 22;
     private static final int PANE_CLOSE = 25;
-private static final int BACKFILL_START = 26;
-private static final int BACKFILL_STEP = 27;
-private static final int MISTIMED_POSITIONS = 28;
+    private static final int BACKFILL_START = 26;
+    private static final int BACKFILL_STEP = 27;
+    private static final int MISTIMED_POSITIONS = 28;
     private static final int STREAM_STATE = 32;
 
     /** Only releases before 0.5.0 write it. Each block has the version too. */
@@ -186,27 +186,27 @@ private static final int MISTIMED_POSITIONS = 28;
     }
 
     static void writeBackfillStart(ByteWriter output, int rankingNumber, BackfillState backfill) {
-output.writeVarint(BACKFILL_START);
-output.writeVarint(rankingNumber);
-backfill.writeTo(output);
-}
+        output.writeVarint(BACKFILL_START);
+        output.writeVarint(rankingNumber);
+        backfill.writeTo(output);
+    }
 
-/** Lowers the ranking's first position. The events of the added positions must follow in the same frame. */
-static void writeBackfillStep(ByteWriter output, int rankingNumber, long first, long priorTimeMs) {
-output.writeVarint(BACKFILL_STEP);
-output.writeVarint(rankingNumber);
-output.writeVarint(first);
-output.writeVarint(priorTimeMs);
-}
+    /** Lowers the ranking's first position. The events of the added positions must follow in the same frame. */
+    static void writeBackfillStep(ByteWriter output, int rankingNumber, long first, long priorTimeMs) {
+        output.writeVarint(BACKFILL_STEP);
+        output.writeVarint(rankingNumber);
+        output.writeVarint(first);
+        output.writeVarint(priorTimeMs);
+    }
 
-/** See {@link StoreState#markMistimed}. */
-static void writeMistimedPositions(ByteWriter output, long lastPosition, long untilMs) {
-output.writeVarint(MISTIMED_POSITIONS);
-output.writeVarint(lastPosition);
-output.writeVarint(untilMs);
-}
+    /** See {@link StoreState#markMistimed}. */
+    static void writeMistimedPositions(ByteWriter output, long lastPosition, long untilMs) {
+        output.writeVarint(MISTIMED_POSITIONS);
+        output.writeVarint(lastPosition);
+        output.writeVarint(untilMs);
+    }
 
-static void writeRankingStop(ByteWriter output, int rankingNumber) {
+    static void writeRankingStop(ByteWriter output, int rankingNumber) {
         output.writeVarint(RANKING_STOP);
         output.writeVarint(rankingNumber);
     }
@@ -292,9 +292,10 @@ static void writeRankingStop(ByteWriter output, int rankingNumber) {
                             .ifPresent(ranking -> ranking.stopAt(state.getWatermark()));
                 case PANE_CLOSE -> applyPaneClose(input.readVarintAsInt(), input.readVarint());
                 case BACKFILL_START -> readRanking(input).startBackfill(BackfillState.readFrom(input));
-case BACKFILL_STEP -> applyBackfillStep(input.readVarintAsInt(), input.readVarint(), input.readVarint());
-case MISTIMED_POSITIONS -> state.markMistimed(input.readVarint(), input.readVarint());
-case WINDOW_DAMAGE -> applyWindowDamage(input);
+                case BACKFILL_STEP ->
+                    applyBackfillStep(input.readVarintAsInt(), input.readVarint(), input.readVarint());
+                case MISTIMED_POSITIONS -> state.markMistimed(input.readVarint(), input.readVarint());
+                case WINDOW_DAMAGE -> applyWindowDamage(input);
                 case BATCH_TIMES -> state.setBatchTimes(BatchTimes.readFrom(input));
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());
                 case MERGE_COMMIT -> applyMergeCommit(input);
@@ -372,8 +373,8 @@ case WINDOW_DAMAGE -> applyWindowDamage(input);
     private void applyRegistration(ByteReader input) {
         Registration registration = History.readRegistration(input, Blocks.FORMAT_VERSION);
         long first = input.readVarint();
-state.detectPurge(registration);
-state.detectRelabelling(registration, first);
+        state.detectPurge(registration);
+        state.detectRelabelling(registration, first);
         state.getHistory().setRegistration(registration);
         state.getCounts().applyCatalog(registration.getCountedRankings(), first);
         state.dropReassignedLogs();
@@ -387,14 +388,14 @@ state.detectRelabelling(registration, first);
     }
 
     private void applyBackfillStep(int rankingNumber, long first, long priorTimeMs) {
-state.countBackfillStep();
-RankingCounts ranking = state.getCounts().findByNumber(rankingNumber);
-if (ranking != null) {
-ranking.lowerFirst(first, priorTimeMs);
-}
-}
+        state.countBackfillStep();
+        RankingCounts ranking = state.getCounts().findByNumber(rankingNumber);
+        if (ranking != null) {
+            ranking.lowerFirst(first, priorTimeMs);
+        }
+    }
 
-private void applyWindowDamage(ByteReader input) {
+    private void applyWindowDamage(ByteReader input) {
         RankingCounts ranking = state.getCounts().findByNumber(input.readVarintAsInt());
         WindowDamage damage = WindowDamage.readFrom(input);
         if (ranking != null) {

@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.table.PaneCounts;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -9,9 +8,7 @@ import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
 import io.edgetopk.site.storage.disk.ByteWriter;
-import io.edgetopk.site.storage.table.KeyColumn;
-import io.edgetopk.site.storage.table.KeyDictionary;
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.edgetopk.site.storage.table.PaneCounts;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -27,10 +24,10 @@ final class MergeEncoder {
 
     private final StoreState state;
     private final ByteWriter output;
-private final BatchEncoder encoder;
+    private final BatchEncoder encoder;
 
     MergeEncoder(StoreState state, ByteWriter output, BatchEncoder encoder) {
-this.encoder = encoder;
+        this.encoder = encoder;
         this.state = state;
         this.output = output;
     }
@@ -176,13 +173,18 @@ this.encoder = encoder;
     }
 
     private void writeChunk(RankingCounts ranking, MergeStep.Chunk chunk, long attemptNumber) {
-var counts = new PaneCounts();
-for (int index = 0; index < chunk.keys().size(); index++) {
-byte[] key = chunk.keys().get(index);
-counts.addEntry(key, 0, key.length, ranking.getMergePane(chunk.panes()[index], attemptNumber), chunk.counts()[index]);
-}
-encoder.writeCounts(ranking, counts, EventCounts.ZERO);
-}
+        var counts = new PaneCounts();
+        for (int index = 0; index < chunk.keys().size(); index++) {
+            byte[] key = chunk.keys().get(index);
+            counts.addEntry(
+                    key,
+                    0,
+                    key.length,
+                    ranking.getMergePane(chunk.panes()[index], attemptNumber),
+                    chunk.counts()[index]);
+        }
+        encoder.writeCounts(ranking, counts, EventCounts.ZERO);
+    }
 
     /** Leaves out a window that starts earlier here, because the directory has dropped a part of it. */
     private Optional<RankingCounts> findTarget(MergeStep step, int rankingId) {

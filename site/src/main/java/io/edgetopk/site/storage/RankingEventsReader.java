@@ -80,7 +80,8 @@ final class RankingEventsReader {
         Arrays.setAll(bufferIndexes, index -> buffer.addTarget(rankings, targets.get(index), targetWeights[index]));
         for (int sequence = 0, start = 0, end; sequence < sequenceEnds.size(); sequence++, start = end) {
             end = sequenceEnds.getInt(sequence);
-            buffer.addEvents(revision,
+            buffer.addEvents(
+                    revision,
                     bufferIndexes[targetIndexes.getInt(sequence)],
                     eventIds,
                     hasWeights ? weights : null,

@@ -1,9 +1,9 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
@@ -52,13 +52,13 @@ final class RegistrationWriter {
     void saveRegistration(Registration registration, long toleranceMs) {
         List<RankingCounts> previous = List.copyOf(counts.getRankings());
         var adoption = new AdoptionGaps(state, group.getBatchTimes(), toleranceMs);
-Map<Integer, BackfillState> backfills = adoption.findBackfills(registration, group.getMaxEventTimeMs());
-Map<Integer, WindowDamage> gaps = adoption.findGaps(registration);
-gaps.keySet().removeAll(backfills.keySet());
+        Map<Integer, BackfillState> backfills = adoption.findBackfills(registration, group.getMaxEventTimeMs());
+        Map<Integer, WindowDamage> gaps = adoption.findGaps(registration);
+        gaps.keySet().removeAll(backfills.keySet());
         boolean isSaved = frames.trySaveRecord(output -> {
             LogRecords.writeRegistration(output, registration, group.getEndWatermark() + 1);
             gaps.forEach((number, damage) -> LogRecords.writeWindowDamage(output, number, damage));
-backfills.forEach((number, backfill) -> LogRecords.writeBackfillStart(output, number, backfill));
+            backfills.forEach((number, backfill) -> LogRecords.writeBackfillStart(output, number, backfill));
         });
         if (!isSaved) {
             return;
@@ -84,11 +84,13 @@ backfills.forEach((number, backfill) -> LogRecords.writeBackfillStart(output, nu
             });
         }
         long lastPosition = group.getEndWatermark();
-if (correction.untilMs() > 0 && getCatalog().findRetention().isPresent()
-&& !frames.trySaveRecord(output -> LogRecords.writeMistimedPositions(output, lastPosition, correction.untilMs()))) {
-state.markMistimed(lastPosition, correction.untilMs());
-}
-BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
+        if (correction.untilMs() > 0
+                && getCatalog().findRetention().isPresent()
+                && !frames.trySaveRecord(
+                        output -> LogRecords.writeMistimedPositions(output, lastPosition, correction.untilMs()))) {
+            state.markMistimed(lastPosition, correction.untilMs());
+        }
+        BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
         if (!judged.equals(state.getBatchTimes())) {
             frames.trySaveRecord(output -> LogRecords.writeBatchTimes(output, judged));
         }

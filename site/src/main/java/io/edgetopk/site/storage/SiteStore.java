@@ -75,15 +75,15 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
 
     /**
-* Appends the next step of a backfill as a group of its own, if one has been read and the store has memory to spare. Returns true if
-* the group then needs a commit. {@code listener} is called by {@link #apply()}.
-*/
-boolean appendBackfillStep(Runnable listener);
+     * Appends the next step of a backfill as a group of its own, if one has been read and the store has memory to spare. Returns true if
+     * the group then needs a commit. {@code listener} is called by {@link #apply()}.
+     */
+    boolean appendBackfillStep(Runnable listener);
 
-/** Returns true while {@link #appendBackfillStep} should be called again soon. */
-boolean isBackfilling();
+    /** Returns true while {@link #appendBackfillStep} should be called again soon. */
+    boolean isBackfilling();
 
-/** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
+    /** Writes the group to the log. If the disk is full, every batch of the group will be refused. */
     void write();
 
     /** Returns the results that {@link #apply()} will give the written group, in the order of the appends. */

@@ -48,7 +48,7 @@ final class Snapshot {
         state.getHistory().writeTo(history);
         state.getMerges().writeTo(history);
         state.getBatchTimes().writeTo(history);
-state.writeBackfillState(history);
+        state.writeBackfillState(history);
         maxEventTimeMs =
                 state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
         RunSet senderRuns = state.getSenders().getRuns();
@@ -156,9 +156,9 @@ state.writeBackfillState(history);
         if (reader.getFormatVersion() >= 3) {
             state.setBatchTimes(BatchTimes.readFrom(header));
         }
-if (reader.getFormatVersion() >= 4) {
-state.readBackfillState(header);
-}
+        if (reader.getFormatVersion() >= 4) {
+            state.readBackfillState(header);
+        }
         for (int i = 0; i < senderCount; i++) {
             ByteReader input = reader.getInput();
             state.getSenders().putState(Sender.fromBytes(input.readByteArray()), input.readVarintArray());

@@ -81,11 +81,11 @@ final class SpillPolicy {
     }
 
     /** Returns true from the time that the tables are full until their spill has ended. */
-boolean isSpillPending() {
-return isFull() || counts.hasFrozenTables();
-}
+    boolean isSpillPending() {
+        return isFull() || counts.hasFrozenTables();
+    }
 
-boolean isPlanning() {
+    boolean isPlanning() {
         return planTask != null;
     }
 

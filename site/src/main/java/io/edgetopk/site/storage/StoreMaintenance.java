@@ -59,11 +59,11 @@ final class StoreMaintenance {
     }
 
     /** Returns true if counts can be added without taking the memory that batches need during a spill. */
-boolean hasSpareCapacity() {
-return hasCapacity() && !spillPolicy.isSpillPending();
-}
+    boolean hasSpareCapacity() {
+        return hasCapacity() && !spillPolicy.isSpillPending();
+    }
 
-boolean isAtMemoryLimit() {
+    boolean isAtMemoryLimit() {
         return spillPolicy.isAtMemoryLimit()
                 || logged.getState().getSenders().getUsedBytes() > 2 * settings.senderBytes();
     }

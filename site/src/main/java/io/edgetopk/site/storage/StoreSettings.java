@@ -73,11 +73,11 @@ public record StoreSettings(
     }
 
     /** Returns the size from which a step of a backfill takes no further block. In production, 512 KiB hold up the writer for a few milliseconds. */
-int getBackfillStepBytes() {
-return (int) Math.min(512 << 10, minSnapshotLogBytes);
-}
+    int getBackfillStepBytes() {
+        return (int) Math.min(512 << 10, minSnapshotLogBytes);
+    }
 
-/** Returns the free space that retained records leave for the log: 256 MiB in production. */
+    /** Returns the free space that retained records leave for the log: 256 MiB in production. */
     long getLogHeadroomBytes() {
         return 256L * getReserveBytes();
     }

@@ -1,13 +1,13 @@
 package io.edgetopk.site.storage;
 
-import io.edgetopk.protocol.site.Cut;
-import io.edgetopk.site.storage.disk.ByteWriter;
-import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.dedup.SenderTable;
+import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.run.ColumnSelector;
@@ -32,14 +32,14 @@ final class StoreState implements Closeable {
     private long maxEventTimeMs;
     private boolean hasPurgedQueries;
 
-/** In all rankings. It tells apart the cuts of one watermark. */
-private long backfillStepCount;
+    /** In all rankings. It tells apart the cuts of one watermark. */
+    private long backfillStepCount;
 
-/** A wrong clock may have dated the retained records up to this position. */
-private long mistimedWatermark;
+    /** A wrong clock may have dated the retained records up to this position. */
+    private long mistimedWatermark;
 
-/** The positions up to this one were saved with other labels. */
-private long relabelledWatermark;
+    /** The positions up to this one were saved with other labels. */
+    private long relabelledWatermark;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -122,49 +122,51 @@ private long relabelledWatermark;
     }
 
     void countBackfillStep() {
-backfillStepCount++;
-}
+        backfillStepCount++;
+    }
 
-/** Returns the number from which on cuts include the events that are added now. */
-long getRevision() {
-return watermark + backfillStepCount;
-}
+    /** Returns the number from which on cuts include the events that are added now. */
+    long getRevision() {
+        return watermark + backfillStepCount;
+    }
 
-Cut sealCut(RankingCounts ranking) {
-return ranking.sealCut(watermark, backfillStepCount);
-}
+    Cut sealCut(RankingCounts ranking) {
+        return ranking.sealCut(watermark, backfillStepCount);
+    }
 
-/** Returns the last position that no backfill may add to {@code ranking}. */
-long getBackfillLimit(RankingCounts ranking) {
-return Math.max(mistimedWatermark, ranking.getDefinition().siteLabels().isEmpty() ? 0 : relabelledWatermark);
-}
+    /** Returns the last position that no backfill may add to {@code ranking}. */
+    long getBackfillLimit(RankingCounts ranking) {
+        return Math.max(mistimedWatermark, ranking.getDefinition().siteLabels().isEmpty() ? 0 : relabelledWatermark);
+    }
 
-/** No true or given time of the positions up to {@code lastPosition} is after {@code untilMs}. */
-void markMistimed(long lastPosition, long untilMs) {
-mistimedWatermark = lastPosition;
-raiseMaxEventTime(untilMs);
-}
+    /** No true or given time of the positions up to {@code lastPosition} is after {@code untilMs}. */
+    void markMistimed(long lastPosition, long untilMs) {
+        mistimedWatermark = lastPosition;
+        raiseMaxEventTime(untilMs);
+    }
 
-/** Call before the history takes {@code next}, which applies from the position {@code first} on. */
-void detectRelabelling(Registration next, long first) {
-if (history.getRegistration().filter(saved -> !saved.labels().equals(next.labels())).isPresent()) {
-relabelledWatermark = first - 1;
-}
-}
+    /** Call before the history takes {@code next}, which applies from the position {@code first} on. */
+    void detectRelabelling(Registration next, long first) {
+        if (history.getRegistration()
+                .filter(saved -> !saved.labels().equals(next.labels()))
+                .isPresent()) {
+            relabelledWatermark = first - 1;
+        }
+    }
 
-void writeBackfillState(ByteWriter output) {
-output.writeVarint(backfillStepCount);
-output.writeVarint(mistimedWatermark);
-output.writeVarint(relabelledWatermark);
-}
+    void writeBackfillState(ByteWriter output) {
+        output.writeVarint(backfillStepCount);
+        output.writeVarint(mistimedWatermark);
+        output.writeVarint(relabelledWatermark);
+    }
 
-void readBackfillState(ByteReader input) {
-backfillStepCount = input.readVarint();
-mistimedWatermark = input.readVarint();
-relabelledWatermark = input.readVarint();
-}
+    void readBackfillState(ByteReader input) {
+        backfillStepCount = input.readVarint();
+        mistimedWatermark = input.readVarint();
+        relabelledWatermark = input.readVarint();
+    }
 
-long getWatermark() {
+    long getWatermark() {
         return watermark;
     }
 

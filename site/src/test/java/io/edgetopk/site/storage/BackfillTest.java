@@ -49,7 +49,11 @@ final class BackfillTest {
 
     BackfillTest() throws IOException {
         var retention = new Window.Retention(600_000, 1L << 30);
-        catalog = catalog.withRanking(1, RankingCatalog.RETENTION_NAME, requireNonNull(QueryCommand.ofRetain("", FIELDS, retention).definition()), START_MS - 60_000);
+        catalog = catalog.withRanking(
+                1,
+                RankingCatalog.RETENTION_NAME,
+                requireNonNull(QueryCommand.ofRetain("", FIELDS, retention).definition()),
+                START_MS - 60_000);
         saveCatalog();
         fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
     }
@@ -71,7 +75,9 @@ final class BackfillTest {
 
         Coverage coverage = checkCut(NOW_MS - 60_000).getCoverage();
         assertThat(stepCount).isGreaterThan(20);
-        assertThat(rows.subList(0, (int) coverage.first() - 1)).isNotEmpty().allMatch(row -> row.timeMs() < NOW_MS - 60_000);
+        assertThat(rows.subList(0, (int) coverage.first() - 1))
+                .isNotEmpty()
+                .allMatch(row -> row.timeMs() < NOW_MS - 60_000);
         assertThat(coverage.gaps().get(0).untilMs()).isLessThan(NOW_MS - 60_000);
         assertThat(coverage.lacksInput()).isFalse();
         assertThat(fixture.store.isBackfilling()).isFalse();
@@ -94,8 +100,20 @@ final class BackfillTest {
 
     @Test
     void conditionsWeightsAndJoinedKeysApplyAsToLiveRecords() {
-        commitRows(START_MS, List.of("/a 200 10", "/a 200 0", "/a 404 7", "/b 200 x", "/b 200", "/c 404", "/b 200 5", "/a 200 1"));
-        createRanking(Map.of("key", List.of("key", "status"), "separator", " ", "where", "status=200", "weight", "bytes", "backfill", "5m"));
+        commitRows(
+                START_MS,
+                List.of("/a 200 10", "/a 200 0", "/a 404 7", "/b 200 x", "/b 200", "/c 404", "/b 200 5", "/a 200 1"));
+        createRanking(Map.of(
+                "key",
+                List.of("key", "status"),
+                "separator",
+                " ",
+                "where",
+                "status=200",
+                "weight",
+                "bytes",
+                "backfill",
+                "5m"));
 
         finishBackfill();
 
@@ -124,7 +142,8 @@ final class BackfillTest {
         commitSeconds(50, 70);
         switch (cause) {
             case "crash" -> {
-                fixture.commitGroup(createBatch(START_MS + 70_000, List.of(new Row(START_MS + 70_000, List.of("/lost")))));
+                fixture.commitGroup(
+                        createBatch(START_MS + 70_000, List.of(new Row(START_MS + 70_000, List.of("/lost")))));
                 fixture.restartAfterPowerLoss();
             }
             case "clock" -> fixture.store.saveClockCorrection(new ClockCorrection(NOW_MS, START_MS, START_MS + 70_000));
@@ -176,7 +195,10 @@ final class BackfillTest {
                 runStep();
             }
             while (mirror.getEnd().position() < fixture.store.getEnd().position()) {
-                mirror.appendFramesAndSync(StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), Integer.MAX_VALUE).orElseThrow(), () -> {});
+                mirror.appendFramesAndSync(
+                        StoreFixture.readFrames(fixture.store, mirror.getEnd().position(), Integer.MAX_VALUE)
+                                .orElseThrow(),
+                        () -> {});
             }
         }
         long first = checkCut(0).getCoverage().first();
@@ -192,7 +214,11 @@ final class BackfillTest {
     @Test
     void lateAdoptionIsStaleUntilItsGapIsFilled() {
         commitSeconds(90, 120);
-        catalog = catalog.withRanking(catalog.version() + 1, NAME, RankingDefinition.fromFields(Map.of("window", "1m", "backfill", "none")), NOW_MS);
+        catalog = catalog.withRanking(
+                catalog.version() + 1,
+                NAME,
+                RankingDefinition.fromFields(Map.of("window", "1m", "backfill", "none")),
+                NOW_MS);
         saveCatalog();
         assertThat(sealCut(NOW_MS - 40_000).isMistimed()).isTrue();
 
@@ -200,7 +226,9 @@ final class BackfillTest {
 
         Cut cut = checkCut(NOW_MS - 40_000);
         assertThat(cut.isMistimed()).isFalse();
-        assertThat(cut.getCoverage().first()).as("from 2 s before the creation on").isEqualTo(1 + 8 * 50);
+        assertThat(cut.getCoverage().first())
+                .as("from 2 s before the creation on")
+                .isEqualTo(1 + 8 * 50);
     }
 
     @Test
@@ -208,7 +236,8 @@ final class BackfillTest {
         commitSeconds(0, 100);
         createRanking(Map.of("window", "hour"));
         int closingId = catalog.findClosingEntry(NAME).orElseThrow().id();
-        assertThat(fixture.store.sealCut(closingId, START_MS).getCoverage().windowStartMs()).isZero();
+        assertThat(fixture.store.sealCut(closingId, START_MS).getCoverage().windowStartMs())
+                .isZero();
 
         sealCut(START_MS);
         finishBackfill();
@@ -270,7 +299,13 @@ final class BackfillTest {
     }
 
     private void commitRows(long timeMs, List<String> texts) {
-        commitAndRetain(createBatch(timeMs, texts.stream().map(text -> new Row(timeMs, List.of(text.split(" ", -1)))).toList()), timeMs);
+        commitAndRetain(
+                createBatch(
+                        timeMs,
+                        texts.stream()
+                                .map(text -> new Row(timeMs, List.of(text.split(" ", -1))))
+                                .toList()),
+                timeMs);
     }
 
     private void commitAndRetain(EventBatch batch, long timeMs) {
@@ -281,7 +316,8 @@ final class BackfillTest {
 
     private EventBatch createBatch(long timeMs, List<Row> added) {
         rows.addAll(added);
-        EventBatch batch = StoreFixture.createBatch(added.stream().map(row -> row.values().get(0)).toList());
+        EventBatch batch = StoreFixture.createBatch(
+                added.stream().map(row -> row.values().get(0)).toList());
         batch.setTimeMs(timeMs);
         batch.setEventTimes(added.stream().mapToLong(Row::timeMs).toArray());
         var record = new ParsedRecord(FIELDS);
@@ -314,12 +350,18 @@ final class BackfillTest {
         Map<String, Long> expected = rows.subList((int) coverage.first() - 1, (int) coverage.watermark()).stream()
                 .filter(row -> row.timeMs() >= coverage.windowStartMs())
                 .collect(Collectors.groupingBy(row -> row.values().get(0), Collectors.counting()));
-        List<String> keys = rows.stream().map(row -> row.values().get(0)).distinct().toList();
-        assertThat(cut.getCounts(keys.stream().map(Key::of).toList())).isEqualTo(keys.stream().mapToLong(key -> expected.getOrDefault(key, 0L)).toArray());
-        assertThat(coverage.total()).isEqualTo(expected.values().stream().mapToLong(Long::longValue).sum());
+        List<String> keys =
+                rows.stream().map(row -> row.values().get(0)).distinct().toList();
+        assertThat(cut.getCounts(keys.stream().map(Key::of).toList()))
+                .isEqualTo(keys.stream()
+                        .mapToLong(key -> expected.getOrDefault(key, 0L))
+                        .toArray());
+        assertThat(coverage.total())
+                .isEqualTo(expected.values().stream().mapToLong(Long::longValue).sum());
     }
 
     private static Map<String, Long> readCounts(Cut cut) {
-        return StoreFixture.findLargest(cut, 0, 100).stream().collect(Collectors.toMap(ranked -> ranked.key().toString(), ranked -> ranked.count()));
+        return StoreFixture.findLargest(cut, 0, 100).stream()
+                .collect(Collectors.toMap(ranked -> ranked.key().toString(), ranked -> ranked.count()));
     }
 }

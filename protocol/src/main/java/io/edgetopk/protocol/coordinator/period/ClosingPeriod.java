@@ -74,7 +74,8 @@ public record ClosingPeriod(
         if (status != null) {
             for (RankedSite site : state.rankings.get(ranking.id()).sites.values()) {
                 RankedSite closing = state.rankings.get(entry.id()).sites.get(site.getId());
-long gapFirst = site.findGapFirst((closing == null ? site : closing).getCertificate().coverage(), window.startMs());
+                long gapFirst = site.findGapFirst(
+                        (closing == null ? site : closing).getCertificate().coverage(), window.startMs());
                 if (gapFirst != LateAdoptions.NO_GAP) {
                     period.gapFirsts.put(site.getId(), gapFirst);
                 }

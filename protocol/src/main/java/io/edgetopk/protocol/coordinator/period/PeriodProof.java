@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param createdAtMs that of the ranking, as is {@code countedFromMs}
  */
-public record PeriodProof(Answer answer, Window.Closing window, long createdAtMs, long countedFromMs, List<String> awaitedSiteIds) {
+public record PeriodProof(
+        Answer answer, Window.Closing window, long createdAtMs, long countedFromMs, List<String> awaitedSiteIds) {
     public boolean isComplete() {
         return awaitedSiteIds.isEmpty();
     }

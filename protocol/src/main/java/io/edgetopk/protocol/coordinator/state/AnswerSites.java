@@ -242,7 +242,9 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
 
     private List<Answer.Site> listSites(boolean includesStale) {
         return IntStream.range(0, size())
-                .filter(index -> (flags[rows[index]] != SiteFlags.NORMAL && !flags[rows[index]].areHiddenAt(getFirst(index), getWindowStartMs(index))) || (includesStale && isStale(index)))
+                .filter(index -> (flags[rows[index]] != SiteFlags.NORMAL
+                                && !flags[rows[index]].areHiddenAt(getFirst(index), getWindowStartMs(index)))
+                        || (includesStale && isStale(index)))
                 .mapToObj(this::get)
                 .toList();
     }

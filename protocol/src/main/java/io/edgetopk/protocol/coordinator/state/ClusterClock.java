@@ -65,11 +65,13 @@ final class ClusterClock {
     }
 
     /** Returns true if the time is known, and the wall clock of the {@code next} entry is not ahead of it. */
-boolean confirmsTime(Stamp next) {
-return isKnown && next.term() == stamp.term() && next.epochMs() <= timeMs.orElseThrow() + next.monotonicMs() - stamp.monotonicMs() + TOLERANCE_MS;
-}
+    boolean confirmsTime(Stamp next) {
+        return isKnown
+                && next.term() == stamp.term()
+                && next.epochMs() <= timeMs.orElseThrow() + next.monotonicMs() - stamp.monotonicMs() + TOLERANCE_MS;
+    }
 
-/** Returns a time that both the leader and most reachable sites have passed, if their clocks are compared. */
+    /** Returns a time that both the leader and most reachable sites have passed, if their clocks are compared. */
     OptionalLong findPassedTimeMs(Collection<SiteRecord> sites) {
         long[] offsetsMs = listOffsetsMs(sites);
         boolean hasWitness = offsetsMs.length > 0 || sites.stream().allMatch(SiteRecord::isRetired);

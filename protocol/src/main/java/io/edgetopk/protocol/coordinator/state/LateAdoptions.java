@@ -1,10 +1,10 @@
 package io.edgetopk.protocol.coordinator.state;
 
-import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ClockOffsets;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -39,26 +39,26 @@ public final class LateAdoptions {
         ADOPTED
     }
 
-/**
-* The events of a site from position {@code first} to before its adoption. None is later than {@code endMs}.
-*
-* @param filledFirst how far a backfill has got. An answer with an older proof also lacks the events from there on.
-*/
-record Gap(long first, long endMs, long filledFirst) {
-static final Gap NONE = new Gap(NO_GAP, OPEN_END);
+    /**
+     * The events of a site from position {@code first} to before its adoption. None is later than {@code endMs}.
+     *
+     * @param filledFirst how far a backfill has got. An answer with an older proof also lacks the events from there on.
+     */
+    record Gap(long first, long endMs, long filledFirst) {
+        static final Gap NONE = new Gap(NO_GAP, OPEN_END);
 
-Gap(long first, long endMs) {
-this(first, endMs, Long.MAX_VALUE);
-}
+        Gap(long first, long endMs) {
+            this(first, endMs, Long.MAX_VALUE);
+        }
 
-/** Returns the first position that an answer from {@code answerFirst} and {@code windowStartMs} on lacks, or {@link #NO_GAP}. */
-long findFirst(long answerFirst, long windowStartMs) {
-if (first != NO_GAP && first < answerFirst && windowStartMs <= endMs) {
-return first;
-}
-return filledFirst < answerFirst ? filledFirst : NO_GAP;
-}
-}
+        /** Returns the first position that an answer from {@code answerFirst} and {@code windowStartMs} on lacks, or {@link #NO_GAP}. */
+        long findFirst(long answerFirst, long windowStartMs) {
+            if (first != NO_GAP && first < answerFirst && windowStartMs <= endMs) {
+                return first;
+            }
+            return filledFirst < answerFirst ? filledFirst : NO_GAP;
+        }
+    }
 
     /** @param endMs no event of the gap is later */
     private record Adoption(Phase phase, long gapFirst, long endMs) {}
@@ -71,47 +71,58 @@ return filledFirst < answerFirst ? filledFirst : NO_GAP;
 
     private RankingCatalog.Entry ranking;
 
-/** Starts with the absent sites that the catalog has kept for a rebuild. */
-LateAdoptions(RankingCatalog.Entry ranking) {
-this.ranking = ranking;
-ranking.absentWatermarks().forEach(
-                (siteId, watermark) -> putAdoption(siteId, new Adoption(Phase.ABSENT, watermark + 1, OPEN_END)));
+    /** Starts with the absent sites that the catalog has kept for a rebuild. */
+    LateAdoptions(RankingCatalog.Entry ranking) {
+        this.ranking = ranking;
+        ranking.absentWatermarks()
+                .forEach((siteId, watermark) ->
+                        putAdoption(siteId, new Adoption(Phase.ABSENT, watermark + 1, OPEN_END)));
     }
 
     /** Call once the catalog has what is known at the creation. */
-void setEntry(RankingCatalog.Entry created) {
-ranking = created;
-}
+    void setEntry(RankingCatalog.Entry created) {
+        ranking = created;
+    }
 
-/** Returns the gap of the site whose latest certificate has {@code coverage}. */
-Gap findGap(String siteId, Coverage coverage) {
-Adoption adoption = adoptions.get(siteId);
-adoption = adoption == null || adoption.phase() == Phase.EXPECTED ? null : adoption;
-if (coverage.gaps().isEmpty()) {
-// The directory of a site that has never reported can be merged in the middle of its backfill.
-return adoption == null ? Gap.NONE : new Gap(ranking.hasBackfill() && adoption.phase() == Phase.ABSENT ? 1 : adoption.gapFirst(), adoption.endMs());
-}
-long priorTimeMs = coverage.gaps().get(0).untilMs();
-if (ranking.hasBackfill() && priorTimeMs >= ranking.countedFromMs()) {
-return new Gap(1, priorTimeMs, coverage.first());
-} else if (adoption != null && priorTimeMs >= getEarliestCreationMs()) {
-return new Gap(adoption.gapFirst(), Math.min(adoption.endMs(), priorTimeMs), Math.max(adoption.gapFirst(), coverage.first()));
-} else if (ranking.hasBackfill() || adoption != null) {
-long minFirst = adoption == null || ranking.hasBackfill() ? 1 : adoption.gapFirst();
-return new Gap(NO_GAP, OPEN_END, Math.max(minFirst, coverage.first()));
-}
-return Gap.NONE;
-}
+    /** Returns the gap of the site whose latest certificate has {@code coverage}. */
+    Gap findGap(String siteId, Coverage coverage) {
+        Adoption adoption = adoptions.get(siteId);
+        adoption = adoption == null || adoption.phase() == Phase.EXPECTED ? null : adoption;
+        if (coverage.gaps().isEmpty()) {
+            // The directory of a site that has never reported can be merged in the middle of its backfill.
+            return adoption == null
+                    ? Gap.NONE
+                    : new Gap(
+                            ranking.hasBackfill() && adoption.phase() == Phase.ABSENT ? 1 : adoption.gapFirst(),
+                            adoption.endMs());
+        }
+        long priorTimeMs = coverage.gaps().get(0).untilMs();
+        if (ranking.hasBackfill() && priorTimeMs >= ranking.countedFromMs()) {
+            return new Gap(1, priorTimeMs, coverage.first());
+        } else if (adoption != null && priorTimeMs >= getEarliestCreationMs()) {
+            return new Gap(
+                    adoption.gapFirst(),
+                    Math.min(adoption.endMs(), priorTimeMs),
+                    Math.max(adoption.gapFirst(), coverage.first()));
+        } else if (ranking.hasBackfill() || adoption != null) {
+            long minFirst = adoption == null || ranking.hasBackfill() ? 1 : adoption.gapFirst();
+            return new Gap(NO_GAP, OPEN_END, Math.max(minFirst, coverage.first()));
+        }
+        return Gap.NONE;
+    }
 
-/** Returns true if the positions before those of {@code coverage} can have events that the ranking's backfill promises. */
-boolean lacksBackfill(Coverage coverage) {
-return ranking.hasBackfill() && coverage.first() > 1 && !coverage.gaps().isEmpty() && coverage.gaps().get(0).untilMs() >= Math.max(coverage.windowStartMs(), ranking.countedFromMs());
-}
+    /** Returns true if the positions before those of {@code coverage} can have events that the ranking's backfill promises. */
+    boolean lacksBackfill(Coverage coverage) {
+        return ranking.hasBackfill()
+                && coverage.first() > 1
+                && !coverage.gaps().isEmpty()
+                && coverage.gaps().get(0).untilMs() >= Math.max(coverage.windowStartMs(), ranking.countedFromMs());
+    }
 
-/** Returns a time before which no site has dated a batch that followed the creation. */
-private long getEarliestCreationMs() {
-return ranking.isCreationTimeConfirmed() ? ranking.createdAtMs() - ClockOffsets.TOLERANCE_MS : Long.MIN_VALUE;
-}
+    /** Returns a time before which no site has dated a batch that followed the creation. */
+    private long getEarliestCreationMs() {
+        return ranking.isCreationTimeConfirmed() ? ranking.createdAtMs() - ClockOffsets.TOLERANCE_MS : Long.MIN_VALUE;
+    }
 
     /** Call at the ranking's creation. Returns the watermarks of the sites that are absent already. A merged site's log has ended. */
     Map<String, Long> expectSites(Collection<RankedSite> sites) {

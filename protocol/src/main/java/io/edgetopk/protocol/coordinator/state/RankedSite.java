@@ -1,7 +1,7 @@
 package io.edgetopk.protocol.coordinator.state;
 
-import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.message.Message.StreamId;
 
 /** The replicated state of one site in one ranking. Only this package writes to it. */
@@ -61,14 +61,14 @@ public final class RankedSite {
     }
 
     /** Returns the first position of the gap in the period from {@code startMs} on, whose certificate has {@code period}, or {@link LateAdoptions#NO_GAP}. */
-public long findGapFirst(Coverage period, long startMs) {
-Coverage coverage = period.gaps().isEmpty() ? certificate.coverage() : period;
-return ranking.lateAdoptions.findGap(site.id, coverage).findFirst(Long.MAX_VALUE, startMs);
-}
+    public long findGapFirst(Coverage period, long startMs) {
+        Coverage coverage = period.gaps().isEmpty() ? certificate.coverage() : period;
+        return ranking.lateAdoptions.findGap(site.id, coverage).findFirst(Long.MAX_VALUE, startMs);
+    }
 
-LateAdoptions.Gap findGap() {
-return ranking.lateAdoptions.findGap(site.id, certificate.coverage());
-}
+    LateAdoptions.Gap findGap() {
+        return ranking.lateAdoptions.findGap(site.id, certificate.coverage());
+    }
 
     public long getRetiredAtMs() {
         return retiredAtMs;

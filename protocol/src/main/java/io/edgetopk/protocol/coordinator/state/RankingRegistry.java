@@ -1,11 +1,11 @@
 package io.edgetopk.protocol.coordinator.state;
 
-import io.edgetopk.protocol.ranking.Durations;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.ranking.Durations;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -175,20 +175,23 @@ public final class RankingRegistry {
 
     /** Returns why the command is refused, or null. */
     @Nullable
-    String putRanking(PutRanking put, int versionEra, long createdAtMs, boolean isTimeConfirmed, Collection<SiteRecord> sites) {
+    String putRanking(
+            PutRanking put, int versionEra, long createdAtMs, boolean isTimeConfirmed, Collection<SiteRecord> sites) {
         RankingDefinition existing =
                 catalog.findEntry(put.name()).map(this::getDefinition).orElse(null);
         RankingDefinition definition =
                 existing == null ? put.definition() : put.omitted().resolveDefinition(put.definition(), existing);
-        if (existing != null && (!existing.countsSameEvents(definition) || existing.backfillMs() != definition.backfillMs())) {
+        if (existing != null
+                && (!existing.countsSameEvents(definition) || existing.backfillMs() != definition.backfillMs())) {
             return "ranking " + put.name()
                     + " exists with another definition, of which only k, exact_counts, grace and ttl can change:"
                     + " delete it first, or choose another name";
         } else if (existing == null && catalog.listRankings().size() == RankingCatalog.MAX_RANKINGS) {
             return "the cluster has reached its limit of " + RankingCatalog.MAX_RANKINGS + " rankings";
         } else if (existing == null && definition.backfillMs() > 0 && findBackfillObstacle(definition) != null) {
-return "backfill=" + Durations.formatDuration(definition.backfillMs()) + " is not possible: " + findBackfillObstacle(definition);
-} else if (definition.window() instanceof Window.Calendar calendar
+            return "backfill=" + Durations.formatDuration(definition.backfillMs()) + " is not possible: "
+                    + findBackfillObstacle(definition);
+        } else if (definition.window() instanceof Window.Calendar calendar
                 && catalog.findClosing(put.name())
                         .filter(closing -> !calendar.hasSamePeriod(closing.calendar(), closing.startMs())
                                 || !calendar.hasSamePeriod(closing.calendar(), createdAtMs))
@@ -213,22 +216,30 @@ return "backfill=" + Durations.formatDuration(definition.backfillMs()) + " is no
     }
 
     /** Returns why the retained records cannot give a new ranking its requested backfill, or null. */
-private @Nullable String findBackfillObstacle(RankingDefinition definition) {
-RankingDefinition retained = catalog.findRetention().map(RankingCatalog.Entry::definition).orElse(null);
-if (retained == null) {
-return "the sites retain no records: run 'edgetopk records retain' first";
-} else if (!catalog.retainsFieldsOf(definition)) {
-return "the ranking reads " + String.join(", ", definition.listFieldNames()) + ", and the sites retain only " + String.join(", ", retained.projection().keyFields());
-}
-long retentionMs = ((Window.Retention) retained.window()).durationMs();
-return definition.backfillMs() > retentionMs ? "the sites retain their records for " + Durations.formatDuration(retentionMs) : null;
-}
+    private @Nullable String findBackfillObstacle(RankingDefinition definition) {
+        RankingDefinition retained =
+                catalog.findRetention().map(RankingCatalog.Entry::definition).orElse(null);
+        if (retained == null) {
+            return "the sites retain no records: run 'edgetopk records retain' first";
+        } else if (!catalog.retainsFieldsOf(definition)) {
+            return "the ranking reads " + String.join(", ", definition.listFieldNames())
+                    + ", and the sites retain only "
+                    + String.join(", ", retained.projection().keyFields());
+        }
+        long retentionMs = ((Window.Retention) retained.window()).durationMs();
+        return definition.backfillMs() > retentionMs
+                ? "the sites retain their records for " + Durations.formatDuration(retentionMs)
+                : null;
+    }
 
-private void expectAdoptions(RankingCatalog.Entry created, boolean isTimeConfirmed) {
+    private void expectAdoptions(RankingCatalog.Entry created, boolean isTimeConfirmed) {
         RankingState ranking = get(created.id());
         Map<String, Long> absentWatermarks = ranking.lateAdoptions.expectSites(ranking.sites.values());
-        catalog = catalog.withCreation(created.name(), created.definition().window().isAllTime() ? absentWatermarks : Map.of(), isTimeConfirmed);
-ranking.lateAdoptions.setEntry(catalog.findEntry(created.name()).orElseThrow());
+        catalog = catalog.withCreation(
+                created.name(),
+                created.definition().window().isAllTime() ? absentWatermarks : Map.of(),
+                isTimeConfirmed);
+        ranking.lateAdoptions.setEntry(catalog.findEntry(created.name()).orElseThrow());
     }
 
     /** Returns why the command is refused, or null. */

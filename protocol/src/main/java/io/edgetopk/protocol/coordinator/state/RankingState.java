@@ -98,8 +98,8 @@ public final class RankingState {
 
     private int watchedKeyCount;
 
-/** Null if it must be computed again. */
-private @Nullable BackfillProgress backfillProgress;
+    /** Null if it must be computed again. */
+    private @Nullable BackfillProgress backfillProgress;
 
     private RankingScope allScope;
     private RankingScope reachableScope;
@@ -141,16 +141,16 @@ private @Nullable BackfillProgress backfillProgress;
     }
 
     long getCountedFromMs() {
-return entry.countedFromMs();
-}
+        return entry.countedFromMs();
+    }
 
-/** Returns null if the ranking has no backfill. */
-public @Nullable BackfillProgress getBackfillProgress() {
-if (backfillProgress == null && entry.hasBackfill()) {
-backfillProgress = BackfillProgress.compute(entry, this);
-}
-return backfillProgress;
-}
+    /** Returns null if the ranking has no backfill. */
+    public @Nullable BackfillProgress getBackfillProgress() {
+        if (backfillProgress == null && entry.hasBackfill()) {
+            backfillProgress = BackfillProgress.compute(entry, this);
+        }
+        return backfillProgress;
+    }
 
     boolean isGlobal() {
         return entry.definition().siteLabels().isEmpty();
@@ -200,13 +200,13 @@ return backfillProgress;
     /** Call after a change of {@code site} or its record. */
     void markChanged(RankedSite site) {
         table.markChanged(site);
-backfillProgress = null;
-}
+        backfillProgress = null;
+    }
 
     /** Call after a change of any number of sites. */
     void markAllChanged() {
         table.markAllChanged();
-backfillProgress = null;
+        backfillProgress = null;
     }
 
     /** Derives what a snapshot omits. */
@@ -241,20 +241,24 @@ backfillProgress = null;
         getVerifier().putCertificate(site.getId(), next);
         site.certificate.releaseEntries();
         Coverage previous = site.certificate.coverage();
-site.certificate = next;
+        site.certificate = next;
         table.markReported(site);
-if (!(previous.gaps().isEmpty() && next.coverage().gaps().isEmpty()) && !hasSameGap(previous, next.coverage())) {
-markChanged(site);
-} else if (site.sequence == 0) {
-backfillProgress = null;
-}
+        if (!(previous.gaps().isEmpty() && next.coverage().gaps().isEmpty())
+                && !hasSameGap(previous, next.coverage())) {
+            markChanged(site);
+        } else if (site.sequence == 0) {
+            backfillProgress = null;
+        }
     }
 
     private static boolean hasSameGap(Coverage first, Coverage second) {
-return first.gaps().equals(second.gaps()) && first.first() == second.first() && first.lacksInput() == second.lacksInput() && first.windowStartMs() == second.windowStartMs();
-}
+        return first.gaps().equals(second.gaps())
+                && first.first() == second.first()
+                && first.lacksInput() == second.lacksInput()
+                && first.windowStartMs() == second.windowStartMs();
+    }
 
-/** Adds the site without a certificate, in place of any with its id. */
+    /** Adds the site without a certificate, in place of any with its id. */
     RankedSite addSite(SiteRecord site) {
         markAllChanged();
         RankedSite ranked = new RankedSite(site, this);

@@ -385,7 +385,7 @@ public final class ReplicatedState {
     }
 
     private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
-long createdAtMs = stamp.epochMs();
+        long createdAtMs = stamp.epochMs();
         if (clusterId == 0) {
             return "the cluster is not initialized: run 'edgetopk init'";
         } else if (rollbackCheck.isWithholding()) {

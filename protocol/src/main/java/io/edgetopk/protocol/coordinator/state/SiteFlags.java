@@ -39,11 +39,13 @@ record SiteFlags(
     }
 
     /** Returns true if an answer from {@code first} and {@code windowStartMs} on shows none of these flags. */
-boolean areHiddenAt(long first, long windowStartMs) {
-return gap.findFirst(first, windowStartMs) == LateAdoptions.NO_GAP && NORMAL.equals(new SiteFlags(isReachable, state, isForked, clockOffsetMs, laggingSenders, NORMAL.gap, lostBeforeMs));
-}
+    boolean areHiddenAt(long first, long windowStartMs) {
+        return gap.findFirst(first, windowStartMs) == LateAdoptions.NO_GAP
+                && NORMAL.equals(new SiteFlags(
+                        isReachable, state, isForked, clockOffsetMs, laggingSenders, NORMAL.gap, lostBeforeMs));
+    }
 
-static SiteFlags of(Answer.Site site) {
+    static SiteFlags of(Answer.Site site) {
         var flags = new SiteFlags(
                 site.reachable(),
                 site.state(),

@@ -221,8 +221,12 @@ public final class SiteRegistry {
                 eventCounts.putIfAbsent(ranking.id, previous.eventCounts().get(ranking.id));
             }
         }
-        site.status =
-                new SiteStatus(status.clockOffsetMs(), status.laggingSenders(), eventCounts, site.status.labels());
+        site.status = new SiteStatus(
+                status.clockOffsetMs(),
+                status.laggingSenders(),
+                eventCounts,
+                status.retainedBytes(),
+                site.status.labels());
     }
 
     /** Records a certificate that a ranking has accepted. */

@@ -68,8 +68,7 @@ public final class ProjectionBuffer {
     }
 
     /** Counts the events from {@code start} to before {@code end}, which cuts include from {@code revision} on. */
-    public void addEvents(
-            long revision, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
+    public void addEvents(long revision, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
         watermark = revision;
         for (int index = start; index < end; ) {
             int count = Math.min(end - index, capacity - buffer.getSize());

@@ -164,46 +164,46 @@ public final class RankingCounts {
     }
 
     /** Returns the position of the first event that the ranking counts. */
-public long getFirst() {
-return totals.getFirst();
-}
+    public long getFirst() {
+        return totals.getFirst();
+    }
 
-public void startBackfill(BackfillState state) {
-totals.startBackfill(state);
-}
+    public void startBackfill(BackfillState state) {
+        totals.startBackfill(state);
+    }
 
-/** Call before the events of the positions from {@code first} on are added. None before it is later than {@code priorTimeMs}. */
-public void lowerFirst(long first, long priorTimeMs) {
+    /** Call before the events of the positions from {@code first} on are added. None before it is later than {@code priorTimeMs}. */
+    public void lowerFirst(long first, long priorTimeMs) {
 
-totals.lowerFirst(first, priorTimeMs);
-}
+        totals.lowerFirst(first, priorTimeMs);
+    }
 
-/** See {@link RankingTotals#needsBackfill}. */
-public boolean needsBackfill() {
-return !closed && totals.needsBackfill();
-}
+    /** See {@link RankingTotals#needsBackfill}. */
+    public boolean needsBackfill() {
+        return !closed && totals.needsBackfill();
+    }
 
-/** Returns the earliest time that a ranking with a backfill still wants. */
-public long getBackfillStartMs() {
-return totals.getBackfillStartMs();
-}
+    /** Returns the earliest time that a ranking with a backfill still wants. */
+    public long getBackfillStartMs() {
+        return totals.getBackfillStartMs();
+    }
 
-/** See {@link BackfillState#priorTimeMs}. */
-public long getPriorTimeMs() {
-return totals.getPriorTimeMs();
-}
+    /** See {@link BackfillState#priorTimeMs}. */
+    public long getPriorTimeMs() {
+        return totals.getPriorTimeMs();
+    }
 
-/** Returns true if the ranking can count {@code weight} more, in any of its panes. */
-public boolean canAddWeight(long weight) {
-return !isStopped() && !totals.hasClosedPane() && getTotal() + weight <= Coverage.MAX_PROGRESS;
-}
+    /** Returns true if the ranking can count {@code weight} more, in any of its panes. */
+    public boolean canAddWeight(long weight) {
+        return !isStopped() && !totals.hasClosedPane() && getTotal() + weight <= Coverage.MAX_PROGRESS;
+    }
 
-/** Ends the backfill until the next start. The cuts then state that their gap remains. */
-public void markBackfillFailed() {
-totals.markBackfillFailed();
-}
+    /** Ends the backfill until the next start. The cuts then state that their gap remains. */
+    public void markBackfillFailed() {
+        totals.markBackfillFailed();
+    }
 
-/** Makes the ranking count no event after {@code watermark}. */
+    /** Makes the ranking count no event after {@code watermark}. */
     public void stopAt(long watermark) {
         buffer.flush(); // A later delta would have a watermark that no cut of this ranking reaches.
         totals.stopAt(watermark);

@@ -1,7 +1,7 @@
 package io.edgetopk.site.storage.count;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.edgetopk.importer.OldSiteData;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.EventCounts;
@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** How much one ranking has counted, and of which events. It includes the counts that have moved to runs. */
 public final class RankingTotals {
@@ -45,10 +46,10 @@ public final class RankingTotals {
     private WindowDamage damage = WindowDamage.NONE;
     private @Nullable BackfillState backfill;
 
-/** True if this process cannot continue the backfill. It is not stored, because the next one finds that again. */
-private boolean hasBackfillFailed;
+    /** True if this process cannot continue the backfill. It is not stored, because the next one finds that again. */
+    private boolean hasBackfillFailed;
 
-private long progress;
+    private long progress;
 
     /** The sum of the panes that are not staged. */
     private long total;
@@ -80,7 +81,7 @@ private long progress;
             totals.closedWatermarks.put(input.readVarint(), input.readVarint());
         }
         totals.backfill = formatVersion >= 4 && input.readVarint() != 0 ? BackfillState.readFrom(input) : null;
-totals.total = totals.sumCountedPanes(totals.paneTotals);
+        totals.total = totals.sumCountedPanes(totals.paneTotals);
         return totals;
     }
 
@@ -125,10 +126,10 @@ totals.total = totals.sumCountedPanes(totals.paneTotals);
                 output.writeVarint(watermark);
             });
         }
-output.writeVarint(backfill == null ? 0 : 1);
-if (backfill != null) {
-backfill.writeTo(output);
-}
+        output.writeVarint(backfill == null ? 0 : 1);
+        if (backfill != null) {
+            backfill.writeTo(output);
+        }
     }
 
     RankingDefinition getDefinition() {
@@ -171,39 +172,39 @@ backfill.writeTo(output);
     }
 
     WindowDamage getDamage() {
-return backfill == null ? damage : damage.add(backfill.getRemainingDamage(), firstPane);
-}
+        return backfill == null ? damage : damage.add(backfill.getRemainingDamage(), firstPane);
+    }
 
-void startBackfill(BackfillState state) {
-backfill = state;
-}
+    void startBackfill(BackfillState state) {
+        backfill = state;
+    }
 
-void lowerFirst(long newFirst, long priorTimeMs) {
-first = newFirst;
-backfill = requireNonNull(backfill).withPriorTime(priorTimeMs);
-}
+    void lowerFirst(long newFirst, long priorTimeMs) {
+        first = newFirst;
+        backfill = requireNonNull(backfill).withPriorTime(priorTimeMs);
+    }
 
-void markBackfillFailed() {
-hasBackfillFailed = true;
-}
+    void markBackfillFailed() {
+        hasBackfillFailed = true;
+    }
 
-/** Returns true if positions before {@link #getFirst} can have events that the backfill should add. */
-boolean needsBackfill() {
-return backfill != null && !hasBackfillFailed && first > 1 && backfill.priorTimeMs() >= getBackfillStartMs();
-}
+    /** Returns true if positions before {@link #getFirst} can have events that the backfill should add. */
+    boolean needsBackfill() {
+        return backfill != null && !hasBackfillFailed && first > 1 && backfill.priorTimeMs() >= getBackfillStartMs();
+    }
 
-long getBackfillStartMs() {
-long startMs = definition.window() instanceof Window.Closing closing ? closing.startMs() : firstPane;
-return Math.max(startMs, requireNonNull(backfill).fromMs());
-}
+    long getBackfillStartMs() {
+        long startMs = definition.window() instanceof Window.Closing closing ? closing.startMs() : firstPane;
+        return Math.max(startMs, requireNonNull(backfill).fromMs());
+    }
 
-long getPriorTimeMs() {
-return requireNonNull(backfill).priorTimeMs();
-}
+    long getPriorTimeMs() {
+        return requireNonNull(backfill).priorTimeMs();
+    }
 
-boolean hasClosedPane() {
-return !closedWatermarks.isEmpty();
-}
+    boolean hasClosedPane() {
+        return !closedWatermarks.isEmpty();
+    }
 
     List<Coverage.MergedLog> getMergedLogs() {
         return List.copyOf(mergedLogs);
@@ -252,7 +253,8 @@ return !closedWatermarks.isEmpty();
                 > Math.max(correction.latestTimeMs(), Math.max(correction.untilMs(), damage.mistimedUntilMs()))) {
             return Optional.of(new WindowDamage(0, newestPane, 0));
         }
-        return correction.untilMs() == 0 || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch && backfill == null)
+        return correction.untilMs() == 0
+                        || (eventCounts.equals(EventCounts.ZERO) && !hasUnappliedBatch && backfill == null)
                 ? Optional.empty()
                 : Optional.of(new WindowDamage(Math.max(0, correction.fromMs()), correction.untilMs(), 0));
     }
@@ -323,16 +325,20 @@ return !closedWatermarks.isEmpty();
             endPane = firstPane == closing.startMs() ? closing.getEndMs() : firstPane;
         }
         long watermark = stoppedWatermark.orElse(logWatermark);
-return new CutScope(watermark, watermark + backfillStepCount, firstPane, endPane, Set.copyOf(mergedPanes));
+        return new CutScope(watermark, watermark + backfillStepCount, firstPane, endPane, Set.copyOf(mergedPanes));
     }
 
     Coverage createCoverage(CutScope scope) {
-Coverage coverage = definition.window() instanceof Window.Closing closing ? createClosingCoverage(scope, closing) : createLiveCoverage(scope);
-return backfill == null ? coverage : coverage.withGaps(List.of(new Coverage.Gap(1, first - 1, backfill.priorTimeMs())));
-}
+        Coverage coverage = definition.window() instanceof Window.Closing closing
+                ? createClosingCoverage(scope, closing)
+                : createLiveCoverage(scope);
+        return backfill == null
+                ? coverage
+                : coverage.withGaps(List.of(new Coverage.Gap(1, first - 1, backfill.priorTimeMs())));
+    }
 
-private Coverage createLiveCoverage(CutScope scope) {
-Window window = definition.window();
+    private Coverage createLiveCoverage(CutScope scope) {
+        Window window = definition.window();
         long startMs = window.isAllTime() ? Coverage.NO_WINDOW : firstPane;
         long endMs = window.isAllTime() || paneTotals.isEmpty() ? startMs : window.getPaneEndMs(paneTotals.lastKey());
         boolean hasOverflow = damage.hasOverflowAt(firstPane);
@@ -345,7 +351,9 @@ Window window = definition.window();
                 definition.projection().weightField() != null,
                 isStopped() || hasOverflow,
                 startMs,
-                hasOverflow ? Math.max(endMs, damage.overflowEndMs()) : endMs, List.copyOf(mergedLogs), hasBackfillFailed);
+                hasOverflow ? Math.max(endMs, damage.overflowEndMs()) : endMs,
+                List.copyOf(mergedLogs),
+                hasBackfillFailed);
     }
 
     /** Returns which counts a merge of runs must keep. */

@@ -35,7 +35,8 @@ public final class BackfillScan implements Closeable {
     private @Nullable BlockCounter counter;
 
     /** {@code cpuLock} is that of {@link RecordScan}. */
-    BackfillScan(BackgroundTask<List<SegmentReader>> segments, RankingDefinition ranking, KeyHasher hasher, Lock cpuLock) {
+    BackfillScan(
+            BackgroundTask<List<SegmentReader>> segments, RankingDefinition ranking, KeyHasher hasher, Lock cpuLock) {
         this.segments = segments;
         this.ranking = ranking;
         this.hasher = hasher;
@@ -47,7 +48,9 @@ public final class BackfillScan implements Closeable {
         counter = counter == null ? new BlockCounter(ranking, hasher) : counter;
         while (step.acceptsBlock() && step.getFirst() > 1 && step.getPriorTimeMs() >= bounds.fromMs()) {
             SegmentReader.Block block = findBlock(step.getFirst() - 1);
-            if (block == null || block.getHeader().first() <= bounds.limit() || !tryAddBlock(counter, block, bounds, step)) {
+            if (block == null
+                    || block.getHeader().first() <= bounds.limit()
+                    || !tryAddBlock(counter, block, bounds, step)) {
                 break;
             }
         }
@@ -71,7 +74,8 @@ public final class BackfillScan implements Closeable {
         }
         if (blocks.isEmpty()) {
             segments.getResult().stream()
-                    .filter(reader -> reader.getSegment().first() <= position && position <= reader.getSegment().lastValid())
+                    .filter(reader -> reader.getSegment().first() <= position
+                            && position <= reader.getSegment().lastValid())
                     .reduce((earlier, later) -> later)
                     .ifPresent(reader -> listBlocks(reader, position));
         }
@@ -79,13 +83,16 @@ public final class BackfillScan implements Closeable {
     }
 
     private void listBlocks(SegmentReader reader, long lastPosition) {
-        for (SegmentReader.Block block = reader.readNextBlock(null); block != null && block.getHeader().first() <= lastPosition; block = reader.readNextBlock(block)) {
+        for (SegmentReader.Block block = reader.readNextBlock(null);
+                block != null && block.getHeader().first() <= lastPosition;
+                block = reader.readNextBlock(block)) {
             blocks.add(block);
         }
     }
 
     /** Returns false, and adds nothing, if the block lacks a field or is damaged. */
-    private boolean tryAddBlock(BlockCounter blockCounter, SegmentReader.Block block, Bounds bounds, BackfillStep step) {
+    private boolean tryAddBlock(
+            BlockCounter blockCounter, SegmentReader.Block block, Bounds bounds, BackfillStep step) {
         if (!block.hasFields(blockCounter.getFieldNames())) {
             return false;
         }

@@ -1,7 +1,5 @@
 package io.edgetopk.site.storage.retained;
 
-import io.edgetopk.site.storage.table.PaneCounts;
-import io.edgetopk.site.storage.EventBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.Key;
@@ -12,8 +10,10 @@ import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.ingest.RecordFilter;
+import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.table.KeyHasher;
+import io.edgetopk.site.storage.table.PaneCounts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockCounter {
     private static final long UNKNOWN = Long.MIN_VALUE;
     private static final int INVALID_KEY = -1;
-private static final int[] ALL_ROWS =
+    private static final int[] ALL_ROWS =
             IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
 
     /** A function of some fields of {@link #record}: a record's weight, or a negative constant of {@link EventBatch}. */
@@ -39,7 +39,6 @@ private static final int[] ALL_ROWS =
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     private record Lookup(String fieldName, byte[] value, int hash) {}
 
-    
     private final RecordProjection projection;
     private final List<String> fieldNames;
     private final ParsedRecord record;
@@ -52,13 +51,13 @@ private static final int[] ALL_ROWS =
     private final long[] weights = new long[BlockBuilder.MAX_ROWS];
     private final long[] valuesByCode = new long[BlockBuilder.MAX_ROWS + 1];
     /** By row. It is valid only if the times of the block were needed. */
-private final long[] timesMs = new long[BlockBuilder.MAX_ROWS];
+    private final long[] timesMs = new long[BlockBuilder.MAX_ROWS];
 
-/** The rows that remain are the first of {@link #rows}. */
+    /** The rows that remain are the first of {@link #rows}. */
     private int rowCount;
 
     BlockCounter(RankingDefinition query, KeyHasher hasher) {
-        
+
         projection = query.projection();
         fieldNames = query.listFieldNames();
         record = new ParsedRecord(fieldNames);
@@ -91,70 +90,71 @@ private final long[] timesMs = new long[BlockBuilder.MAX_ROWS];
      * @throws IOException if a column is damaged, before anything is counted
      */
     long countBlock(SegmentReader.Block block, int validRowCount, Window.Past window, KeySink sink) throws IOException {
-BlockHeader header = block.getHeader();
-boolean isInside = header.minTimeMs() >= window.fromMs() && header.maxTimeMs() < window.toMs();
-selectRows(block, validRowCount, !isInside, window.fromMs(), window.toMs());
-return rowCount == 0 ? 0 : addKeys(new Fields(block, projection.keyFields()), sink);
-}
+        BlockHeader header = block.getHeader();
+        boolean isInside = header.minTimeMs() >= window.fromMs() && header.maxTimeMs() < window.toMs();
+        selectRows(block, validRowCount, !isInside, window.fromMs(), window.toMs());
+        return rowCount == 0 ? 0 : addKeys(new Fields(block, projection.keyFields()), sink);
+    }
 
-/**
-* Adds the rows of {@code block} that precede {@code step} to it, from the last one on until it is full.
-*
-* @throws IOException if a column is damaged, before anything is added
-*/
-void extendStep(SegmentReader.Block block, BackfillScan.Bounds bounds, BackfillStep step) throws IOException {
-BlockHeader header = block.getHeader();
-Window window = bounds.window();
-long pane = Math.max(0, window.getPaneStartMs(header.maxTimeMs()));
-long paneEndMs = window.getPaneEndMs(header.maxTimeMs());
-boolean needsTimes = header.minTimeMs() < Math.max(pane, bounds.windowStartMs());
-selectRows(block, (int) (step.getFirst() - header.first()), needsTimes, bounds.windowStartMs(), Long.MAX_VALUE);
-Fields fields = new Fields(block, rowCount == 0 ? List.of() : projection.keyFields());
-// The latest entry of each value, so that a value in one pane is one entry.
-long[] entriesByCode = valuesByCode;
-char[] codes = fields.columns.length == 1 ? fields.columns[0].getCodes() : null;
-Arrays.fill(entriesByCode, 0, codes == null ? 0 : fields.columns[0].getCodeCount(), UNKNOWN);
-PaneCounts counts = step.getCounts();
-for (int index = rowCount - 1; index >= 0; index--) {
-int row = rows[index];
-if (needsTimes && (timesMs[row] < pane || timesMs[row] >= paneEndMs)) {
-pane = Math.max(0, window.getPaneStartMs(timesMs[row]));
-paneEndMs = window.getPaneEndMs(timesMs[row]);
-}
-long entry = codes == null ? UNKNOWN : entriesByCode[codes[row]];
-long weight = weights[index];
-if (weight >= 0 && entry >= 0 && counts.getPane((int) entry) == pane) {
-counts.increaseCount((int) entry, weight);
-step.recordCounted(weight);
-continue;
-} else if (step.isFull()) {
-step.lowerFirst(header.first() + row + 1, Long.MAX_VALUE);
-return;
-}
-fields.loadRow(row);
-int length = weight < 0 ? INVALID_KEY : rankedKey.build();
-if (length == INVALID_KEY) {
-step.recordSkipped();
-continue;
-}
-step.recordCounted(weight);
-if (weight > 0) {
-entry = counts.addEntry(rankedKey.bytes, 0, length, pane, weight);
-entriesByCode[codes == null ? 0 : codes[row]] = entry;
-}
-}
-step.lowerFirst(header.first(), header.priorTimeMs());
-}
+    /**
+     * Adds the rows of {@code block} that precede {@code step} to it, from the last one on until it is full.
+     *
+     * @throws IOException if a column is damaged, before anything is added
+     */
+    void extendStep(SegmentReader.Block block, BackfillScan.Bounds bounds, BackfillStep step) throws IOException {
+        BlockHeader header = block.getHeader();
+        Window window = bounds.window();
+        long pane = Math.max(0, window.getPaneStartMs(header.maxTimeMs()));
+        long paneEndMs = window.getPaneEndMs(header.maxTimeMs());
+        boolean needsTimes = header.minTimeMs() < Math.max(pane, bounds.windowStartMs());
+        selectRows(block, (int) (step.getFirst() - header.first()), needsTimes, bounds.windowStartMs(), Long.MAX_VALUE);
+        Fields fields = new Fields(block, rowCount == 0 ? List.of() : projection.keyFields());
+        // The latest entry of each value, so that a value in one pane is one entry.
+        long[] entriesByCode = valuesByCode;
+        char[] codes = fields.columns.length == 1 ? fields.columns[0].getCodes() : null;
+        Arrays.fill(entriesByCode, 0, codes == null ? 0 : fields.columns[0].getCodeCount(), UNKNOWN);
+        PaneCounts counts = step.getCounts();
+        for (int index = rowCount - 1; index >= 0; index--) {
+            int row = rows[index];
+            if (needsTimes && (timesMs[row] < pane || timesMs[row] >= paneEndMs)) {
+                pane = Math.max(0, window.getPaneStartMs(timesMs[row]));
+                paneEndMs = window.getPaneEndMs(timesMs[row]);
+            }
+            long entry = codes == null ? UNKNOWN : entriesByCode[codes[row]];
+            long weight = weights[index];
+            if (weight >= 0 && entry >= 0 && counts.getPane((int) entry) == pane) {
+                counts.increaseCount((int) entry, weight);
+                step.recordCounted(weight);
+                continue;
+            } else if (step.isFull()) {
+                step.lowerFirst(header.first() + row + 1, Long.MAX_VALUE);
+                return;
+            }
+            fields.loadRow(row);
+            int length = weight < 0 ? INVALID_KEY : rankedKey.build();
+            if (length == INVALID_KEY) {
+                step.recordSkipped();
+                continue;
+            }
+            step.recordCounted(weight);
+            if (weight > 0) {
+                entry = counts.addEntry(rankedKey.bytes, 0, length, pane, weight);
+                entriesByCode[codes == null ? 0 : codes[row]] = entry;
+            }
+        }
+        step.lowerFirst(header.first(), header.priorTimeMs());
+    }
 
-/** Keeps the rows that no condition filters and, with {@code needsTimes}, whose time is in {@code [fromMs, toMs)}. A skipped row has a negative weight. */
-private void selectRows(SegmentReader.Block block, int validRowCount, boolean needsTimes, long fromMs, long toMs) throws IOException {
-if (needsTimes) {
-selectTimes(block, validRowCount, fromMs, toMs);
-} else {
-System.arraycopy(ALL_ROWS, 0, rows, 0, validRowCount);
-rowCount = validRowCount;
-}
-for (Lookup lookup : lookups) {
+    /** Keeps the rows that no condition filters and, with {@code needsTimes}, whose time is in {@code [fromMs, toMs)}. A skipped row has a negative weight. */
+    private void selectRows(SegmentReader.Block block, int validRowCount, boolean needsTimes, long fromMs, long toMs)
+            throws IOException {
+        if (needsTimes) {
+            selectTimes(block, validRowCount, fromMs, toMs);
+        } else {
+            System.arraycopy(ALL_ROWS, 0, rows, 0, validRowCount);
+            rowCount = validRowCount;
+        }
+        for (Lookup lookup : lookups) {
             if (rowCount > 0) {
                 applyLookup(lookup, block.readColumn(lookup.fieldName()));
             }
@@ -163,8 +163,8 @@ for (Lookup lookup : lookups) {
         for (Step step : steps) {
             if (rowCount > 0) {
                 applyStep(step, new Fields(block, step.fieldNames()));
-}
-}
+            }
+        }
     }
 
     private void addFilterStep(String fieldName, List<Condition> conditions, @Nullable String weightField) {
@@ -179,8 +179,8 @@ for (Lookup lookup : lookups) {
         for (int row = 0; row < validRowCount; row++) {
             timeMs += deltas.readSignedVarint();
             timesMs[row] = timeMs;
-rows[count] = row;
-count += timeMs >= fromMs && timeMs < toMs ? 1 : 0;
+            rows[count] = row;
+            count += timeMs >= fromMs && timeMs < toMs ? 1 : 0;
         }
         rowCount = count;
     }
@@ -217,7 +217,7 @@ count += timeMs >= fromMs && timeMs < toMs ? 1 : 0;
             }
             rows[count] = row;
             weights[count] = weights[index] < 0 ? EventBatch.SKIPPED : weight;
-count += weight == EventBatch.FILTERED ? 0 : 1;
+            count += weight == EventBatch.FILTERED ? 0 : 1;
         }
         rowCount = count;
     }
@@ -290,21 +290,21 @@ count += weight == EventBatch.FILTERED ? 0 : 1;
         }
 
         /** Writes the key to {@link #bytes}, and returns its length or {@link #INVALID_KEY}. */
-int build() {
-int length = record.getJoinedLength(indexes, separator.length);
-if (length < 1 || length > bytes.length) {
-return INVALID_KEY;
-}
-record.copyJoined(indexes, separator, bytes, 0);
-return record.validateKey(bytes, 0, length) == null ? length : INVALID_KEY;
-}
+        int build() {
+            int length = record.getJoinedLength(indexes, separator.length);
+            if (length < 1 || length > bytes.length) {
+                return INVALID_KEY;
+            }
+            record.copyJoined(indexes, separator, bytes, 0);
+            return record.validateKey(bytes, 0, length) == null ? length : INVALID_KEY;
+        }
 
-/** Returns {@code weight}, or 0 if the record has no valid key. */
-long addTo(KeySink sink, long weight) {
-int length = build();
-if (length == INVALID_KEY) {
-return 0;
-}
+        /** Returns {@code weight}, or 0 if the record has no valid key. */
+        long addTo(KeySink sink, long weight) {
+            int length = build();
+            if (length == INVALID_KEY) {
+                return 0;
+            }
             sink.addWeight(bytes, 0, length, weight);
             return weight;
         }

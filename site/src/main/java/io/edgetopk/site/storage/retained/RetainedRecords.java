@@ -1,8 +1,8 @@
 package io.edgetopk.site.storage.retained;
 
-import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
@@ -114,11 +114,11 @@ public final class RetainedRecords implements Closeable {
     }
 
     /** Opens the records that can have a time from {@code fromMs} on, in the background. The caller closes the result. */
-public BackfillScan startBackfillScan(RankingDefinition ranking, long fromMs) {
-return new BackfillScan(directory.startTask(() -> store.openSegments(fromMs)), ranking, hasher, cpuLock);
-}
+    public BackfillScan startBackfillScan(RankingDefinition ranking, long fromMs) {
+        return new BackfillScan(directory.startTask(() -> store.openSegments(fromMs)), ranking, hasher, cpuLock);
+    }
 
-/** Call about once a second. See {@link RecordStore#maintain}. */
+    /** Call about once a second. See {@link RecordStore#maintain}. */
     public void maintain(long nowMs, long reservedBytes, boolean isLogBlocked) {
         if (isInUse()) {
             store.maintain(nowMs, reservedBytes, isLogBlocked);
