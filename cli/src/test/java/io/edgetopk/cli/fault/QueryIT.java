@@ -350,7 +350,7 @@ class QueryIT {
         Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         long first = 1
                 + events.stream().filter(event -> event.siteId().equals(siteId)).count();
-        var body = new StringBuilder("{\"client\": \"no key\"}\n");
+        var body = new StringBuilder("{\"bytes\": 7}\n");
         for (int index = 0; index < 3000; index++) {
             String key = random.nextInt(3) == 0 ? ATTACKED_KEY : "/" + random.nextInt(100);
             String address = "10.0.0." + random.nextInt(1 + random.nextInt(200));

@@ -136,7 +136,8 @@ final class CommitGroup implements SenderStates {
 
     /** Adds the counts of {@code step} to {@code ranking}. The step must be alone in its group. */
     void addBackfillStep(RankingCounts ranking, BackfillStep step, Consumer<AppendResult> callback) {
-        LogRecords.writeBackfillStep(records, ranking.getNumber(), step.getFirst(), step.getPriorTimeMs());
+        LogRecords.writeBackfillStep(
+                records, ranking.getNumber(), step.getFirst(), state.widenPriorTime(step.getPriorTimeMs()));
         encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
         addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
     }

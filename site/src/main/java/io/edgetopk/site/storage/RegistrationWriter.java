@@ -52,7 +52,8 @@ final class RegistrationWriter {
     void saveRegistration(Registration registration, long toleranceMs) {
         List<RankingCounts> previous = List.copyOf(counts.getRankings());
         var adoption = new AdoptionGaps(state, group.getBatchTimes(), toleranceMs);
-        Map<Integer, BackfillState> backfills = adoption.findBackfills(registration, group.getMaxEventTimeMs());
+        Map<Integer, BackfillState> backfills =
+                adoption.findBackfills(registration, state.widenPriorTime(group.getMaxEventTimeMs()));
         Map<Integer, WindowDamage> gaps = adoption.findGaps(registration);
         gaps.keySet().removeAll(backfills.keySet());
         boolean isSaved = frames.trySaveRecord(output -> {

@@ -38,6 +38,9 @@ final class StoreState implements Closeable {
     /** A wrong clock may have dated the retained records up to this position. */
     private long mistimedWatermark;
 
+    /** No true or given time of those records is later. */
+    private long mistimedUntilMs;
+
     /** The positions up to this one were saved with other labels. */
     private long relabelledWatermark;
 
@@ -142,7 +145,12 @@ final class StoreState implements Closeable {
     /** No true or given time of the positions up to {@code lastPosition} is after {@code untilMs}. */
     void markMistimed(long lastPosition, long untilMs) {
         mistimedWatermark = lastPosition;
-        raiseMaxEventTime(untilMs);
+        mistimedUntilMs = lastPosition == 0 ? 0 : Math.max(mistimedUntilMs, untilMs);
+    }
+
+    /** Returns a bound on the true times of the positions before some point, whose given times are at most {@code priorTimeMs}. */
+    long widenPriorTime(long priorTimeMs) {
+        return Math.max(priorTimeMs, mistimedUntilMs);
     }
 
     /** Call before the history takes {@code next}, which applies from the position {@code first} on. */
@@ -157,12 +165,14 @@ final class StoreState implements Closeable {
     void writeBackfillState(ByteWriter output) {
         output.writeVarint(backfillStepCount);
         output.writeVarint(mistimedWatermark);
+        output.writeVarint(mistimedUntilMs);
         output.writeVarint(relabelledWatermark);
     }
 
     void readBackfillState(ByteReader input) {
         backfillStepCount = input.readVarint();
         mistimedWatermark = input.readVarint();
+        mistimedUntilMs = input.readVarint();
         relabelledWatermark = input.readVarint();
     }
 
