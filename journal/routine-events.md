@@ -35,3 +35,8 @@ The longest delay at the median site and at the last, in seconds:
 The first row includes events from 1.5 s before the creation. In the last two, every ranking and the median site are equally late. So the cause is common to all: one site that holds
 up every proof, the leader, or the host's stolen time, which was up to 44% then. The run took no profile that separates these. The 25 s of loss are also shorter than the 100 s after which a link sends
 its reports twice.
+
+## The second question
+
+Is 0.5 slower than 0.4.0 on the same machines, and where does a late answer's time go? The first run's records show 100 to 700 ms from an entry's stamp to the reader, and cannot divide that
+among the commit, the apply and the reader itself. The coordinators now log each entry and each slow step, and both releases run in turn on one cluster.
