@@ -77,20 +77,12 @@ The first two minutes average 428.
   first two minutes from 428 B/s to between 449 and 562, because the sites sent more keys.
 - **That locators would shorten a start.** In `create-five` they save 40% of the bytes for keys, but add a sixth to the rounds.
 
-## Open: a pause while the sites are idle
+## A pause while the sites were idle
 
-`LocatorBalance` charges 5 bytes in every tick, with or without events, so an idle ranking pauses its locators with a plan that saves nothing.
-In simulator seed 135, with three rankings at a low limit on entries, that happens 23 s after the last event. The other rankings use the message to
-shorten their watch lists, so the shares of the limit change, and two more plans adjust the capacities: 408, 56 and 11 bytes in 2.5 s, where the check
-allows two messages in 6 s. A second ranking pauses 10 s later, and no plan follows in the next 110 s. The site sends no extra report.
-
-| Option | Why not yet |
-|---|---|
-| Leave the balance unchanged in a tick without events | It should remove the cause, but changes every run with an idle ranking. Untested: it needs a full sweep and new seeds for the planted bugs |
-| Do not refresh other rankings for a pause | Three rankings that pause in consecutive ticks would still send three plans |
-| Allow more messages in the check | The site is idle, and the plans are unnecessary |
-
-The seed is an expected failure, in `KnownIdleMessagesTest` and in the sweep.
+`LocatorBalance` charged 5 bytes in every tick, with or without events, so an idle ranking paused its locators with a plan that saved nothing.
+With three rankings at a low limit on entries, the others used that message to shorten their watch lists, the shares of the limit changed, and two more
+plans adjusted the capacities: three messages in 2.5 s, where the simulator allows two in 6 s. A tick without events now leaves the balance unchanged.
+Not refreshing the other rankings for a pause would still have sent one plan for each ranking.
 
 ## Checks
 

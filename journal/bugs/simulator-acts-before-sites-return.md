@@ -11,3 +11,13 @@
 - **Failed attempt:** without the 2 s, seed 689 took the late site's first session for a restart by a change of the catalog.
 - **Cost:** none.
 - **Test:** `SimulationTest.operatorWaitsForEverySiteAfterARebuild`.
+
+## The same fault after a merge
+
+One seed failed with "P4 delay": a sliding window said `resolving`, 10 s behind, after a merge at a low limit on entries.
+
+*Wrong guess:* that the window's rounds at the limit were slow. The trace shows one round, 4 ms old at the failed check. Wrong clocks had moved the source's window ahead, so
+the receiver took it only with the operator's third command, 10 s after the first. Until then the stopped site blocked the ranking, which said so.
+
+The deadlines start when every ranking has the merge, but that wait also ended for a ranking that named `state_limit`. The prefix shows a merge at the limit too, so the
+wait now exempts only a ranking without any answer. That adds a deadline of 30 s for merges at the limit. `LivenessTest` fails without the change.

@@ -71,6 +71,13 @@ class LocatorScenarioTest {
     }
 
     @Test
+    void idleSitesGetNoPlanThatPausesLocators() {
+        cluster.runFor(200_000);
+
+        assertThat(getCertificate(second).limits().locatorMode()).isEqualTo(LocatorMode.ON);
+    }
+
+    @Test
     void longLivedKeyIsNamedWhileLocatorsLast() {
         for (int step = 0; step < 100; step++) {
             for (TestSite site : cluster.sites) {

@@ -76,7 +76,8 @@ final class LocatorBalance {
         nextHandles = certificates.stream().mapToInt(Certificate::nextHandle).toArray();
         recentKeyCount = recentKeyCount * retention + locatorCount + nameCount;
         updatedAtMs = input.nowMs();
-        if (usesLocators) {
+        // Idle sites add no keys in either mode, so a pause would cost a plan and save nothing.
+        if (usesLocators && input.getAgeTicks() > 0) {
             balanceBytes = balanceBytes * retention
                     + SAVED_BYTES * (locatorCount - nameCount)
                     - LOST_BYTES * nameCount

@@ -91,12 +91,17 @@ final class Liveness {
                         .isEmpty()));
     }
 
-    /** Waits until each ranking has the events of every merged site through another site. */
+    /**
+     * Waits until each ranking has the events of every merged site through another site. The prefix shows that at the limit on
+     * entries too, so only a ranking without any answer is exempt.
+     */
     void waitUntilMerged() {
         waitUntil(
                 "the events of every merged site",
                 RECOVERY_TIMEOUT_US,
-                () -> holdsForAll(context.removals::areMergesComplete));
+                () -> context.checker.getLiveRankings().stream()
+                        .allMatch(ranking -> context.removals.areMergesComplete(ranking)
+                                || (hasRecentLowLimit() && !ranking.hasAnswer())));
     }
 
     /** P1: waits until no batch is pending and the answers cover every acknowledged one. */

@@ -114,19 +114,7 @@ public final class Simulation {
      */
     public Summary run() {
         context.trace(() -> context + ", faults " + injector.getKinds());
-        context.cluster.getCoordinators().forEach(context::startCoordinator);
-        context.getServers()
-                .forEach(server -> context.scheduler.schedule(context.random.nextLong(4 * SECOND_US), server::start));
-        CoordinatorNode firstLeader = context.cluster.initialize(List.of());
-        for (int remaining = context.isCombined ? 0 : context.random.nextInt(-2, 4); remaining > 0; remaining--) {
-            firstLeader.submit(RankingCommands.drawCreation(context.random), applied -> {}, () -> {});
-        }
-        if (context.isCombined) {
-            firstLeader.submit(RankingCommands.drawWindowCreation(context.random), applied -> {}, () -> {});
-        }
-        if (!context.isCombined && drawChance(context.random, CALENDAR_PROBABILITY)) {
-            firstLeader.submit(RankingCommands.drawCalendarCreation(context.random), applied -> {}, () -> {});
-        }
+        startCluster();
         new SimulatedReader(context).start();
         context.queries.start();
         injector.start();
@@ -174,6 +162,23 @@ public final class Simulation {
                 context.checker.getCheckedCount(),
                 context.scheduler.getNowUs() / SECOND_US,
                 collectFeatures());
+    }
+
+    /** Starts the processes within 4 s, and creates the rankings. */
+    void startCluster() {
+        context.cluster.getCoordinators().forEach(context::startCoordinator);
+        context.getServers()
+                .forEach(server -> context.scheduler.schedule(context.random.nextLong(4 * SECOND_US), server::start));
+        CoordinatorNode firstLeader = context.cluster.initialize(List.of());
+        for (int remaining = context.isCombined ? 0 : context.random.nextInt(-2, 4); remaining > 0; remaining--) {
+            firstLeader.submit(RankingCommands.drawCreation(context.random), applied -> {}, () -> {});
+        }
+        if (context.isCombined) {
+            firstLeader.submit(RankingCommands.drawWindowCreation(context.random), applied -> {}, () -> {});
+        }
+        if (!context.isCombined && drawChance(context.random, CALENDAR_PROBABILITY)) {
+            firstLeader.submit(RankingCommands.drawCalendarCreation(context.random), applied -> {}, () -> {});
+        }
     }
 
     private Set<Feature> collectFeatures() {

@@ -214,6 +214,10 @@ final class SimulationContext implements ClusterObserver {
         settings = drawSettings();
     }
 
+    void setSettings(CoordinatorSettings settings) {
+        this.settings = settings;
+    }
+
     /** While more stalls have begun than ended, some commits take longer than the submitter's timeout. */
     void addCommitStalls(int change) {
         commitStallCount += change;

@@ -8,26 +8,12 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import java.io.IOException;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** An open bug: at a low limit on entries, plans continue after the events have ended. The tests assert that symptom. */
+/** An open bug: at a low limit on entries, plans continue after the events have ended. The test asserts that symptom. */
 final class KnownIdleMessagesTest {
-    /** The simulator's line for the one seed of the sweep in {@link SimulationTest} that shows the bug. */
-    static final String LOCATOR_PAUSE_FAILURE =
-            "seed 135 failed: PromiseViolation: P5: idle site=s4 has 3 received messages in 6 s, above limit=2";
-
-    /**
-     * One ranking pauses its locators 23 s after the last event. That plan also shortens the other rankings' watch lists, which
-     * changes the shares of the limit on entries, and two more plans adjust the capacities (journal/locators.md).
-     */
-    @Test
-    void knownBugLocatorPauseCausesThreePlansAtLowEntryLimit() {
-        SimulationTest.checkSeeds(135, 1, List.of(LOCATOR_PAUSE_FAILURE));
-    }
-
     /** About one stream in 30 shows it, so the search ends at the first. */
     @Test
     void knownBugIdleSiteReceivesPlansAtLowEntryLimit() throws IOException {

@@ -25,18 +25,6 @@ import org.junit.jupiter.api.Test;
  * so a fix must replace it with one that expects the promise, and remove the allowance.
  */
 final class KnownLateAnswersTest {
-    /** The simulator's line for the seed of the sweep in {@link SimulationTest} in which a sliding window is late. */
-    static final String LATE_WINDOW_FAILURE =
-            "seed 997 failed: PromiseViolation: P4 delay: site=s1 at watermark=18187 omits positions 26789..26858,"
-                    + " acknowledged over 5 s ago: Sliding[durationMs=12000, stepMs=2000] Optional[version=1800084306860"
-                    + " k=100 BLOCKED RESOLVING [s1, s2] log-3a6cf7ea6f8cc9ef@2:0,stale,unreachable,RETIRED"
-                    + " s1@2:18187,since 24,stale s2@3:2695,since 44,stale s3@2:92,since 24,stale,unreachable,RETIRED]";
-
-    @Test
-    void knownBugSlidingWindowStaysResolvingBeyondFreshnessBound() {
-        SimulationTest.checkSeeds(997, 1, List.of(LATE_WINDOW_FAILURE));
-    }
-
     private static final KeyCount A = new KeyCount(Key.of("a"), 1);
     private static final int TIED_SITE_COUNT = 4;
     private static final int TIED_KEY_COUNT = 301;

@@ -56,10 +56,7 @@ final class SimulationTest {
     @Tag("system")
     void everyPromiseHoldsInManySeedsThatCombineTheFeatures() {
         int seedCount = 1590;
-        String output = checkSeeds(
-                11,
-                seedCount,
-                List.of(KnownIdleMessagesTest.LOCATOR_PAUSE_FAILURE, KnownLateAnswersTest.LATE_WINDOW_FAILURE));
+        String output = checkSeeds(11, seedCount);
         for (Feature feature : Feature.values()) {
             Matcher count = Pattern.compile("\\b" + feature + "=(\\d+)").matcher(output);
             assertThat(count.find()).as(output).isTrue();
@@ -69,24 +66,16 @@ final class SimulationTest {
         }
     }
 
-    private static void checkSeeds(int firstSeed, int seedCount, String... options) {
-        checkSeeds(firstSeed, seedCount, List.of(), options);
-    }
-
-    /** Returns the simulator's output. It must have each line of {@code expectedFailures}, and every other seed must pass. */
-    static String checkSeeds(int firstSeed, int seedCount, List<String> expectedFailures, String... options) {
+    /** Returns the simulator's output. Every seed must pass. */
+    private static String checkSeeds(int firstSeed, int seedCount, String... options) {
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--seed=" + firstSeed, "--count=" + seedCount));
         var output = new StringWriter();
         int exitCode = new CommandLine(new Simulator())
                 .setOut(new PrintWriter(output))
                 .execute(arguments.toArray(String[]::new));
-        List<String> lines = output.toString().lines().toList();
-        assertThat(lines.stream().filter(line -> line.startsWith("seed ")))
-                .as(output.toString())
-                .containsExactlyInAnyOrderElementsOf(expectedFailures);
-        assertThat(exitCode).as(output.toString()).isEqualTo(expectedFailures.isEmpty() ? 0 : 1);
-        assertThat(lines).anyMatch(line -> line.startsWith((seedCount - expectedFailures.size()) + " seeds passed"));
+        assertThat(exitCode).as(output.toString()).isZero();
+        assertThat(output.toString().lines()).anyMatch(line -> line.startsWith(seedCount + " seeds passed"));
         return output.toString();
     }
 
