@@ -1159,9 +1159,9 @@ components:
     RankingSpec:
       type: object
       properties:
-        key: {type: array, items: {type: string}, default: [key]}
+        key: {type: array, items: {type: string}, default: [key], description: "Field names. client/24 is the network of an address, /64 for IPv6; client/24/56 sets both."}
         separator: {type: string, default: ""}
-        where: {type: array, items: {type: string}}
+        where: {type: array, items: {type: string}, description: "Conditions that must all hold, each a field, an operator and a value: = != < <= > >=, ^= for a prefix, $= for a suffix, *= for a substring, their negations !^= !$= !*=, and 'in' or 'not in' with a list of texts and networks."}
         weight: {type: string}
         window: {type: string, default: all}
         step: {type: string}

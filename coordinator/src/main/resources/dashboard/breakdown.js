@@ -14,6 +14,10 @@ const ROW_COUNT = 20;
 const POLL_INTERVAL_MS = 200;
 const RETRY_INTERVAL_MS = 1000;
 
+/** The log formats' fields with an address, whose networks can be ranked too. */
+const ADDRESS_FIELDS = ["client"];
+
+const conditionInput = /** @type {HTMLInputElement} */ (getElement("breakdown-condition"));
 const fieldSelect = /** @type {HTMLSelectElement} */ (getElement("breakdown-field"));
 const rangeSelect = /** @type {HTMLSelectElement} */ (getElement("breakdown-range"));
 const progressBar = /** @type {HTMLProgressElement} */ (getElement("breakdown-progress"));
@@ -42,6 +46,11 @@ export class Breakdown {
     this.#retention = new Resource(requestRender);
     fieldSelect.onchange = () => openView({ by: fieldSelect.value, ...(getView().to === "" && this.#createInterval()) });
     rangeSelect.onchange = getElement("breakdown-latest").onclick = () => openView(this.#createInterval());
+    getElement("breakdown-form").onsubmit = (event) => {
+      event.preventDefault();
+      openView({ filters: JSON.stringify([...getFilters(getView()), ["", conditionInput.value]]) });
+      conditionInput.value = "";
+    };
     getElement("breakdown-token").onclick = async () => {
       await connection.replaceToken();
       this.#retention.selectQuery(null);
@@ -63,11 +72,13 @@ export class Breakdown {
     this.#selectQuery(isSelected ? JSON.stringify(createQuery(definition, view)) : "");
     getElement("breakdown-controls").hidden = fields.length === 0 || answer === null;
     getElement("breakdown-token").hidden = !(retention instanceof ApiError && retention.status === 403);
-    getElement("breakdown-latest").hidden = !isSelected;
+    getElement("breakdown-latest").hidden = getElement("breakdown-form").hidden = !isSelected;
     const filters = getFilters(view);
     const usedFields = [...(definition?.key ?? []), ...filters.map(([field]) => field)];
     const otherFields = fields.filter((field) => !usedFields.includes(field));
-    renderControls(otherFields, isSelected ? filters : [], view);
+    const networks = otherFields.filter((field) => ADDRESS_FIELDS.includes(field)).map((field) => `${field}/24`);
+    const choices = [...otherFields, ...networks.filter((field) => !usedFields.includes(field))];
+    renderControls(choices, isSelected ? filters : [], view);
     const isRunning = isSelected && this.#failure === "" && !this.#answer?.complete;
     progressBar.hidden = !isRunning;
     progressBar.value = this.#answer?.progress ?? 0;
@@ -149,9 +160,10 @@ export class Breakdown {
  * @param {Definition} definition
  * @param {View} view
  */
-function createQuery({ key, separator, where, weight, sites }, view) {
+function createQuery({ key, separator, where: ownConditions = [], weight, sites }, view) {
   const filters = getFilters(view).map(([field, value]) => ({ key: [field], value }));
-  const match = [{ key, separator, value: view.key }, ...filters];
+  const where = [...ownConditions, ...filters.filter(({ key: [field] }) => field === "").map(({ value }) => value)];
+  const match = [{ key, separator, value: view.key }, ...filters.filter(({ key: [field] }) => field !== "")];
   return { key: [view.by], where, weight, sites, match, from: view.from, to: view.to, k: ROW_COUNT };
 }
 
@@ -171,7 +183,7 @@ function renderControls(fields, filters, view) {
   updateChildren(getElement("breakdown-filters"), "li", filters, (item, filter) => {
     const others = filters.filter((other) => other !== filter);
     updateCell(item, {
-      text: `${filter[0]} = ${escapeKey(filter[1])} ×`,
+      text: `${filter[0] && `${filter[0]} = `}${escapeKey(filter[1])} ×`,
       href: createViewUrl({ filters: others.length === 0 ? "" : JSON.stringify(others), by: view.by || filter[0] }),
       title: "Remove this filter",
     });

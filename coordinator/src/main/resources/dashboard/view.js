@@ -16,7 +16,8 @@
  * @property {string} by the field by which the opened key's retained records are ranked, or ""
  * @property {string} from with to, the RFC 3339 times of those records, or ""
  * @property {string} to
- * @property {string} filters the JSON of pairs of a field and the value that those records must have, or ""
+ * @property {string} filters the JSON of pairs of a field and the value that those records must have, or "". The field "" has a
+ *     condition, which only the coordinator parses
  */
 
 /** What a key's dialog drops when it closes. */

@@ -12,7 +12,8 @@ final class ProjectionOptions {
             names = "--key",
             split = ",",
             paramLabel = "FIELD",
-            description = "The fields that form the key, such as host,path or client. Default: key.")
+            description =
+                    "The fields that form the key, such as host,path, client, or client/24 for its network. Default: key.")
     List<String> key;
 
     @Option(names = "--separator", paramLabel = "TEXT", description = "Joins the fields of --key. Default: none.")
@@ -22,7 +23,7 @@ final class ProjectionOptions {
             names = "--where",
             paramLabel = "CONDITION",
             description =
-                    "Count only records that meet it, such as 'status>=500', 'path^=/video/' or 'host in a,b'. Repeatable.")
+                    "Count only records that meet it, such as 'status>=500', 'path^=/video/', 'path$=.mp4', 'path!*=live' or 'host in a,b'. Repeatable.")
     List<String> where;
 
     @Option(names = "--weight", paramLabel = "FIELD", description = "Sum this field, such as bytes, in place of 1.")

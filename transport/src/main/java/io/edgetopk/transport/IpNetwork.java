@@ -1,29 +1,16 @@
 package io.edgetopk.transport;
 
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** An IPv4 or IPv6 network in CIDR notation. Immutable. */
-public final class IpNetwork {
+/** An IPv4 or IPv6 network, which has the addresses that differ from {@code start} only in the last {@code hostBitCount} bits. */
+public record IpNetwork(boolean isIpv4, BigInteger start, int hostBitCount) {
     private static final Pattern SYNTAX =
             Pattern.compile("(?i)(\\d+(?:\\.\\d+){1,3}|[\\da-f]*:[\\da-f]*:[\\da-f:.]*)/(\\d{1,3})");
-    private static final int IPV4_BYTES = 4;
-    private static final int IPV6_BYTES = 16;
-
-    /** The bytes before an IPv4 address in its IPv6 form, {@code ::ffff:192.0.2.1}. */
-    private static final byte[] IPV4_PREFIX = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, -1, -1};
-
-    private final byte[] address;
-    private final int prefixLength;
-
-    private IpNetwork(byte[] address, int prefixLength) {
-        this.address = address;
-        this.prefixLength = prefixLength;
-    }
 
     /** Returns nothing unless {@code text} has the form ADDRESS/BITS, and throws if either part is then invalid. */
     public static Optional<IpNetwork> parse(String text) {
@@ -41,7 +28,10 @@ public final class IpNetwork {
             if (prefixLength > Byte.SIZE * address.length) {
                 throw new IllegalArgumentException(error);
             }
-            return Optional.of(new IpNetwork(address, prefixLength));
+            int hostBitCount = Byte.SIZE * address.length - prefixLength;
+            BigInteger start =
+                    new BigInteger(1, address).shiftRight(hostBitCount).shiftLeft(hostBitCount);
+            return Optional.of(new IpNetwork(address.length == Integer.BYTES, start, hostBitCount));
         } catch (UnknownHostException e) {
             throw new IllegalArgumentException(error, e);
         }
@@ -53,23 +43,5 @@ public final class IpNetwork {
         } catch (IllegalArgumentException e) {
             return false;
         }
-    }
-
-    /** {@code other} has 4 or 16 bytes. An IPv4 network also contains the IPv6 form of its addresses. */
-    public boolean contains(byte[] other) {
-        boolean isMapped = address.length == IPV4_BYTES
-                && other.length == IPV6_BYTES
-                && Arrays.equals(other, 0, IPV4_PREFIX.length, IPV4_PREFIX, 0, IPV4_PREFIX.length);
-        int start = isMapped ? IPV4_PREFIX.length : 0;
-        if (other.length - start != address.length) {
-            return false;
-        }
-        int index = Arrays.mismatch(address, 0, address.length, other, start, other.length);
-        if (index < 0) {
-            return true;
-        }
-        int difference = (address[index] ^ other[start + index]) & 0xFF;
-        return Byte.SIZE * index + Integer.numberOfLeadingZeros(difference) - (Integer.SIZE - Byte.SIZE)
-                >= prefixLength;
     }
 }

@@ -198,6 +198,10 @@ class DashboardIT extends BrowserTestBase {
             tab.waitForSubstrings("#breakdown-warning", "s2");
             tab.clickElement("#breakdown-filters a");
             tab.waitForTexts("#breakdown-rows td", "401", "45", "56.25%", "200", "35", "43.75%");
+            tab.pressKeys("#breakdown-condition", "status!$=00" + ENTER);
+            tab.waitForTexts("#breakdown-filters li, #breakdown-rows td", "status!$=00 ×", "401", "45", "100.00%");
+            tab.pressKeys("#breakdown-condition", "status~=4" + ENTER);
+            tab.waitForSubstrings("#breakdown-summary", "write the bare name");
         }
     }
 

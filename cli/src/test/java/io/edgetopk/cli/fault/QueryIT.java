@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -270,6 +271,63 @@ class QueryIT {
         List.of("window", "all").forEach(this::deleteRanking);
     }
 
+    @Test
+    void networksAndPartsOfTextsMeanTheSameLiveBackfilledAndInAQuery() throws Exception {
+        cluster.runAdminCommand(
+                "c1",
+                "rankings",
+                "create",
+                "networks",
+                "--key",
+                "client/28",
+                "--backfill",
+                "5m",
+                "--exact-counts",
+                "--k",
+                K,
+                "--where",
+                "key!*=login",
+                "--where",
+                "key!^=/9",
+                "--where",
+                "status$=0",
+                "--where",
+                "client not in 10.0.0.16/29");
+        long firstPosition =
+                events.stream().filter(event -> event.siteId().equals("s1")).count() - 2999;
+        cluster.getSiteIds().forEach(this::postEvents);
+        ToIntFunction<Event> lastOctet =
+                event -> Integer.parseInt(event.client().substring("10.0.0.".length()));
+        Predicate<Event> filter = event -> !event.key().contains("login")
+                && !event.key().startsWith("/9")
+                && event.status() != 404
+                && lastOctet.applyAsInt(event) / 8 != 2;
+        Function<Event, String> network = event -> "10.0.0." + lastOctet.applyAsInt(event) / 16 * 16 + "/28";
+
+        checkRanking(awaitRanking("networks", site -> site.first() <= firstPosition), filter, network);
+        String json = cluster.runAdminCommand(
+                "c2",
+                "explain",
+                "10.0.0.16/28",
+                "--ranking",
+                "networks",
+                "--by",
+                "client/30",
+                "--since",
+                start,
+                "--k",
+                K,
+                "--output",
+                "json");
+
+        checkCounts(
+                Json.MAPPER.readValue(json, QueryAnswer.class),
+                filter.and(event -> lastOctet.applyAsInt(event) / 16 == 1),
+                event -> "10.0.0." + lastOctet.applyAsInt(event) / 4 * 4 + "/30",
+                event -> 1);
+        deleteRanking("networks");
+    }
+
     private TopK awaitRanking(String name, Predicate<TopK.Site> isFilled) {
         var reader = new TopKReader(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS, name);
         return await().atMost(ProgramRun.TIMEOUT)
@@ -286,10 +344,15 @@ class QueryIT {
     }
 
     private void checkRanking(TopK answer) {
+        checkRanking(answer, event -> true, Event::client);
+    }
+
+    private void checkRanking(TopK answer, Predicate<Event> filter, Function<Event, String> key) {
         Map<String, Long> firsts = answer.sites().stream().collect(Collectors.toMap(TopK.Site::id, TopK.Site::first));
         Map<String, Long> counts = events.stream()
                 .filter(event -> event.position() >= firsts.get(event.siteId()))
-                .collect(Collectors.groupingBy(Event::client, Collectors.counting()));
+                .filter(filter)
+                .collect(Collectors.groupingBy(key, Collectors.counting()));
         assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
         assertThat(answer.total())
                 .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());

@@ -11,12 +11,12 @@ import java.util.regex.Pattern;
  * those of earlier releases still open.
  */
 final class ConditionChecks {
-    /** An operator of another language, such as {@code $=}, ends up in the field's name, as does nginx's dollar sign. */
+    /** An operator of another language, such as {@code ~=}, ends up in the field's name, as does nginx's dollar sign. */
     private static final Pattern FOREIGN_FIELD = Pattern.compile("(?is).*[$*~|&?%+:]|\\$.*|not\\s.*|.*\\s(not|is|in)");
 
     /** A wildcard, a class or range of statuses, or a second condition. */
     private static final Pattern FOREIGN_VALUE = Pattern.compile(
-            "(?is)\\*(?!/\\*$).+|(?!\\*/\\*$).+\\*|\\dxx|[1-5]\\d\\d(-|\\.\\.)[1-5]\\d\\d|.*\\s(and|or)\\s+[\\w.-]+(\\s*([!^]?=|[<>])|\\s+(not\\s+)?in\\s).*");
+            "(?is)\\*(?!/\\*$).+|(?!\\*/\\*$).+\\*|\\dxx|[1-5]\\d\\d(-|\\.\\.)[1-5]\\d\\d|.*\\s(and|or)\\s+[\\w.-]+(\\s*(!?[$*^]?=|[<>])|\\s+(not\\s+)?in\\s).*");
 
     /** Several words or several paths with commas or bars between them, or several statuses or hosts with spaces. */
     private static final Pattern LIST = Pattern.compile(
@@ -30,7 +30,7 @@ final class ConditionChecks {
         for (Condition condition : conditions) {
             if (FOREIGN_FIELD.matcher(condition.field()).matches()) {
                 throw new IllegalArgumentException("where='" + condition + "' tests a field named '" + condition.field()
-                        + "'; write the bare name and one of = != < <= > >= ^= in, not in, such as path^=/video/");
+                        + "'; write the bare name and one of " + Condition.OPERATOR_LIST + ", such as path^=/video/");
             }
             condition.listWrittenValues().forEach(value -> checkValue(condition, value));
             for (Condition other : conditions) {
@@ -45,13 +45,13 @@ final class ConditionChecks {
 
     private static void checkValue(Condition condition, String value) {
         String error = "where='" + condition + "' would compare with the exact text '" + value + "'; ";
-        String list = condition.field()
-                + (condition.operator() == Operator.NOT_EQUAL || condition.operator() == Operator.NOT_IN
-                        ? " not in "
-                        : " in ");
+        String list = condition.field() + (condition.operator().isNegation() ? " not in " : " in ");
         if (FOREIGN_VALUE.matcher(value).matches()) {
             throw new IllegalArgumentException(
-                    error + "there are no wildcards or 'or', so use ^=, a list, or >= and <");
+                    error + "there are no wildcards or 'or', so use ^=, $=, *=, a list, or >= and <");
+        } else if (LIST.matcher(value).matches() && condition.operator().testsPart()) {
+            throw new IllegalArgumentException(
+                    error + "a prefix, suffix or substring is one text: repeat a negation, or create two rankings");
         } else if (LIST.matcher(value).matches()) {
             throw new IllegalArgumentException(error + "for a list, write '" + list
                     + String.join(",", value.replaceAll("[()\\[\\]{}]", "").split("[\\s,|]+", -1))
@@ -90,11 +90,26 @@ final class ConditionChecks {
         } else if (first.operator() == Operator.PREFIX && second.operator() == Operator.PREFIX) {
             return !value.startsWith(second.value()) && !second.value().startsWith(value);
         }
-        return first.operator() == Operator.EQUAL
-                && switch (second.operator()) {
-                    case EQUAL -> !value.equals(second.value());
-                    case NOT_EQUAL -> value.equals(second.value());
-                    default -> !value.startsWith(second.value());
-                };
+        Operator test = second.operator().getPositive();
+        if (first.operator() == Operator.EQUAL) {
+            return hasPart(value, test, second.value()) == second.operator().isNegation();
+        } else if (first.operator() == Operator.SUFFIX && second.operator() == Operator.SUFFIX) {
+            return !value.endsWith(second.value()) && !second.value().endsWith(value);
+        }
+        // Every value that has the first part then has the second.
+        return first.operator().testsPart()
+                && !first.operator().isNegation()
+                && second.operator().isNegation()
+                && (test == first.operator() || test == Operator.SUBSTRING)
+                && hasPart(value, test, second.value());
+    }
+
+    private static boolean hasPart(String value, Operator test, String part) {
+        return switch (test) {
+            case PREFIX -> value.startsWith(part);
+            case SUFFIX -> value.endsWith(part);
+            case SUBSTRING -> value.contains(part);
+            default -> value.equals(part);
+        };
     }
 }

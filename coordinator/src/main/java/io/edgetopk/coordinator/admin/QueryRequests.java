@@ -15,6 +15,7 @@ import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
 import io.edgetopk.protocol.ranking.Condition;
 import io.edgetopk.protocol.ranking.Durations;
+import io.edgetopk.protocol.ranking.KeyFields;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.QuantityParser;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -99,9 +100,15 @@ final class QueryRequests {
         }
         try {
             names.forEach(name -> RecordProjection.checkFieldName("fields", name));
+            KeyFields parsed = KeyFields.parse(names, "");
+            if (!parsed.networks().isEmpty()) {
+                throw createBadRequest(
+                        "fields are retained whole: name the field of the address, and rank its networks with a key such as client/24");
+            }
             var retention =
                     new Window.Retention(Durations.parseDuration(duration), QuantityParser.SIZES.parseQuantity(size));
-            return QueryCommand.ofRetain(queryId, names.stream().distinct().toList(), retention);
+            return QueryCommand.ofRetain(
+                    queryId, parsed.names().stream().distinct().toList(), retention);
         } catch (IllegalArgumentException e) {
             throw createBadRequest(String.valueOf(e.getMessage()));
         }
@@ -111,7 +118,7 @@ final class QueryRequests {
         var retention = (Window.Retention) retained.definition().window();
         return new RecordRetention(
                 Durations.formatDuration(retention.durationMs()),
-                retained.definition().projection().keyFields(),
+                retained.definition().projection().key().listTexts(),
                 QuantityParser.formatSize(retention.maxBytes()),
                 Instant.ofEpochMilli(retained.createdAtMs()),
                 null);
@@ -200,7 +207,7 @@ final class QueryRequests {
             Stream.of("key", "separator").forEach(name -> keyFields.put(name, match.get(name)));
             RecordProjection projection =
                     RankingDefinition.fromFields(keyFields).projection();
-            matches.add(new KeyMatch(projection.keyFields(), projection.separator(), Key.of(value)));
+            matches.add(new KeyMatch(projection.key(), Key.of(value)));
         }
         return matches;
     }
@@ -209,15 +216,15 @@ final class QueryRequests {
         RecordProjection projection = query.projection();
         var window = (Window.Past) query.window();
         return new QuerySpec(
-                projection.keyFields(),
+                projection.key().listTexts(),
                 projection.separator(),
                 projection.conditions().stream().map(Condition::toString).toList(),
                 projection.weightField(),
                 query.siteLabels().isEmpty() ? null : query.siteLabels(),
                 window.matches().stream()
                         .map(match -> new QuerySpec.Match(
-                                match.keyFields(),
-                                match.separator(),
+                                match.fields().listTexts(),
+                                match.fields().separator(),
                                 match.key().toString()))
                         .toList(),
                 Instant.ofEpochMilli(window.fromMs()).toString(),

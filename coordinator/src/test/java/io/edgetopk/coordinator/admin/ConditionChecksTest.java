@@ -12,8 +12,16 @@ class ConditionChecksTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "path$=.mp4",
-                "path*=a",
+                "path$ =.mp4",
+                "path$!=.mp4",
+                "path$=*.mp4",
+                "path$=.mp4,.ts",
+                "path*=a or path$=b",
+                "path$=.ts;path$=.mp4",
+                "path=/a;path*=b",
+                "path=/a.ts;path!$=.ts",
+                "path^=/a/b;path!^=/a",
+                "path$=.m3u8;path!*=m3u",
                 "path~=a",
                 "$status>=500",
                 "not status=200",
@@ -76,6 +84,11 @@ class ConditionChecksTest {
                 "status>1;status>2",
                 "path^=/a;path^=/ab",
                 "path=/ab;path^=/a",
+                "path$=.mp4;path*=live;path^=/v;path!^=/v/a;path!$=a.mp4;path!*=old",
+                "path$=.ts;path$=a.ts",
+                "path=/a.ts;path$=.ts;path!*=b",
+                "path*=a;path!^=a",
+                "path!$=.ts;path!$=.mp4",
                 "a=1;b=2"
             })
     void acceptsConditionsThatCanHold(String conditions) {

@@ -10,7 +10,9 @@ import java.util.regex.Pattern;
 
 /** A test of one field of a record, such as {@code status>=500} or {@code host in a,b}. */
 public record Condition(String field, Operator operator, String value) {
-    private static final Pattern SYNTAX = Pattern.compile("(?s)([^=!<>^]*)([!<>^]?=|[<>])(.*)");
+    public static final String OPERATOR_LIST = "= != < <= > >= ^= !^= $= !$= *= !*= in, not in";
+
+    private static final Pattern SYNTAX = Pattern.compile("(?s)([^=!<>^]*?)(!?[$*^]=|[!<>]?=|[<>])(.*)");
 
     /** {@code Time in ms>5} compares a field. So a list has no comparison's symbol, or has a comma, or starts as a path. */
     private static final Pattern LIST_SYNTAX =
@@ -37,7 +39,12 @@ public record Condition(String field, Operator operator, String value) {
         GREATER(">"),
         GREATER_OR_EQUAL(">="),
         IN(" in "),
-        NOT_IN(" not in ");
+        NOT_IN(" not in "),
+        NOT_PREFIX("!^="),
+        SUFFIX("$="),
+        NOT_SUFFIX("!$="),
+        SUBSTRING("*="),
+        NOT_SUBSTRING("!*=");
 
         private final String symbol;
 
@@ -47,7 +54,28 @@ public record Condition(String field, Operator operator, String value) {
 
         /** Returns true if the operands are numbers, and false if they can be any text. */
         public boolean isNumeric() {
-            return compareTo(LESS) >= 0 && !hasList();
+            return compareTo(LESS) >= 0 && compareTo(GREATER_OR_EQUAL) <= 0;
+        }
+
+        /** Returns the operator that this one negates, or else this one. */
+        public Operator getPositive() {
+            return switch (this) {
+                case NOT_EQUAL -> EQUAL;
+                case NOT_IN -> IN;
+                case NOT_PREFIX -> PREFIX;
+                case NOT_SUFFIX -> SUFFIX;
+                case NOT_SUBSTRING -> SUBSTRING;
+                default -> this;
+            };
+        }
+
+        public boolean isNegation() {
+            return getPositive() != this;
+        }
+
+        /** Returns true for a test of a prefix, a suffix or a substring. */
+        public boolean testsPart() {
+            return getPositive() == PREFIX || getPositive() == SUFFIX || getPositive() == SUBSTRING;
         }
 
         /** Returns true if the value is a list of texts and networks. */
@@ -64,6 +92,9 @@ public record Condition(String field, Operator operator, String value) {
                     "where='" + field + operator.symbol + value + "' must have a number after " + operator.symbol);
         } else if (operator.hasList()) {
             splitList(value).forEach(Condition::checkListItem);
+        } else if (value.isEmpty() && operator.testsPart() && operator != Operator.PREFIX) {
+            throw new IllegalArgumentException(
+                    "where='" + field + operator.symbol + "' must have a text after " + operator.symbol);
         }
     }
 
@@ -77,9 +108,8 @@ public record Condition(String field, Operator operator, String value) {
         Matcher matcher = SYNTAX.matcher(text);
         if (!matcher.matches()
                 || FOREIGN_VALUE.matcher(matcher.group(3).strip()).matches()) {
-            throw new IllegalArgumentException(
-                    "where='" + text + "' must be one field, one of = != < <= > >= ^= in, not in,"
-                            + " and a value without quotes, such as status>=500 or host in a,b");
+            throw new IllegalArgumentException("where='" + text + "' must be one field, one of " + OPERATOR_LIST + ","
+                    + " and a value without quotes, such as status>=500 or host in a,b");
         }
         Operator operator = Arrays.stream(Operator.values())
                 .filter(candidate -> candidate.symbol.equals(matcher.group(2)))
@@ -124,8 +154,10 @@ public record Condition(String field, Operator operator, String value) {
                 .map(BigDecimal::toBigInteger);
     }
 
+    /** Release 0.3 accepted {@code a$=b} as a test of the field {@code a$}, which a space keeps apart from a suffix. */
     @Override
     public String toString() {
-        return field + operator.symbol + value;
+        boolean needsSpace = operator == Operator.EQUAL && (field.endsWith("$") || field.endsWith("*"));
+        return field + (needsSpace ? " " : "") + operator.symbol + value;
     }
 }

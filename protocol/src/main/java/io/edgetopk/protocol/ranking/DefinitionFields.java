@@ -54,7 +54,7 @@ final class DefinitionFields {
     static Map<String, Object> writeDefinition(RankingDefinition definition) {
         Map<String, Object> fields = new LinkedHashMap<>();
         RecordProjection projection = definition.projection();
-        fields.put("key", projection.keyFields());
+        fields.put("key", projection.key().listTexts());
         fields.put("separator", projection.separator());
         fields.put(
                 "where",
@@ -92,8 +92,7 @@ final class DefinitionFields {
         Object weight = fields.get("weight");
         boolean isUnweighted = weight == null || weight.toString().equals("1");
         return new RecordProjection(
-                readTexts("key", RecordProjection.KEY.keyFields()),
-                readText("separator", ""),
+                KeyFields.parse(readTexts("key", RecordProjection.KEY.keyFields()), readText("separator", "")),
                 readTexts("where", List.of()).stream().map(Condition::parse).toList(),
                 isUnweighted ? null : readValue("weight", String.class, "the name of a field", ""));
     }

@@ -6,21 +6,26 @@ import io.edgetopk.protocol.codec.BitWriter;
 import java.util.List;
 
 /**
- * Selects the records that a ranking by {@code keyFields} counts under {@code key}. Unlike a {@link Condition}, it compares any
+ * Selects the records that a ranking by {@code fields} counts under {@code key}. Unlike a {@link Condition}, it compares any
  * key byte for byte.
  */
-public record KeyMatch(List<String> keyFields, String separator, Key key) {
-    public KeyMatch {
-        keyFields = new RecordProjection(keyFields, separator, List.of(), null).keyFields();
+public record KeyMatch(KeyFields fields, Key key) {
+    /** Creates a match without a network. */
+    public KeyMatch(List<String> names, String separator, Key key) {
+        this(new KeyFields(names, separator, List.of()), key);
     }
 
     void write(BitWriter writer) {
-        writer.writeList(keyFields, writer::writeString);
-        writer.writeString(separator);
+        writer.writeList(fields.names(), writer::writeString);
+        writer.writeString(fields.separator());
+        KeyFields.Network.writeAll(writer, fields.networks());
         writer.writeKey(key);
     }
 
     static KeyMatch read(BitReader reader) {
-        return new KeyMatch(reader.readList(reader::readString), reader.readString(), reader.readKey());
+        return new KeyMatch(
+                new KeyFields(
+                        reader.readList(reader::readString), reader.readString(), KeyFields.Network.readAll(reader)),
+                reader.readKey());
     }
 }

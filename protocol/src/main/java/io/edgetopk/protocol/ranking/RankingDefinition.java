@@ -54,7 +54,9 @@ public record RankingDefinition(
         /** The time to live precedes the site labels. */
         TTL,
         /** The backfill precedes the time to live. */
-        BACKFILL
+        BACKFILL,
+        /** The networks of the key precede the backfill. */
+        NETWORKS
     }
 
     public RankingDefinition {
@@ -116,7 +118,7 @@ public record RankingDefinition(
             names.add(projection.weightField());
         }
         if (window instanceof Window.Past past) {
-            past.matches().forEach(match -> names.addAll(match.keyFields()));
+            past.matches().forEach(match -> names.addAll(match.fields().names()));
         }
         return List.copyOf(names);
     }
@@ -149,6 +151,10 @@ public record RankingDefinition(
             writer.writeString(condition.value());
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
+        if (!projection.key().networks().isEmpty()) {
+            writer.writeEnum(Tag.NETWORKS);
+            KeyFields.Network.writeAll(writer, projection.key().networks());
+        }
         if (backfillMs != DEFAULT_BACKFILL) {
             writer.writeEnum(Tag.BACKFILL);
             writer.writeUnsigned(backfillMs);
@@ -200,13 +206,15 @@ public record RankingDefinition(
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
             Tag tag = reader.readEnum(Tag.class);
+            List<KeyFields.Network> networks = tag == Tag.NETWORKS ? KeyFields.Network.readAll(reader) : List.of();
+            tag = tag == Tag.NETWORKS ? reader.readEnum(Tag.class) : tag;
             long backfillMs = tag == Tag.BACKFILL ? reader.readUnsigned() : DEFAULT_BACKFILL;
             tag = tag == Tag.BACKFILL ? reader.readEnum(Tag.class) : tag;
             long ttlMs = tag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
             tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
             SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
             Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
-                case SITE_LABELS, TTL, BACKFILL ->
+                case SITE_LABELS, TTL, BACKFILL, NETWORKS ->
                     throw new MalformedDataException("the ranking definition repeats an optional setting");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
@@ -218,7 +226,10 @@ public record RankingDefinition(
                 case RETENTION -> new Window.Retention(reader.readUnsigned(), reader.readLong());
             };
             return new RankingDefinition(
-                    new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),
+                    new RecordProjection(
+                            new KeyFields(keyFields, separator, networks),
+                            conditions,
+                            weightField.isEmpty() ? null : weightField),
                     window,
                     reader.readInt("k"),
                     reader.readBoolean(),

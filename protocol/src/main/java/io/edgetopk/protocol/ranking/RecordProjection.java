@@ -7,38 +7,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a ranking takes from each record. Rankings with equal projections count the same keys with the same weights.
  *
- * @param keyFields the fields that are joined by {@code separator} into the key
- * @param conditions the conditions that a record must all meet
+ *  @param conditions the conditions that a record must all meet
  * @param weightField the field that is summed, or null if each record counts 1
  */
 public record RecordProjection(
-        List<String> keyFields,
-        String separator,
-        List<Condition> conditions,
-        @Nullable String weightField) {
+        KeyFields key, List<Condition> conditions, @Nullable String weightField) {
 
     // These limits bound the size of a definition, which every site receives, and the work for each record.
-    private static final int MAX_LIST_SIZE = 16;
+    static final int MAX_LIST_SIZE = 16;
     private static final int MAX_TEXT_LENGTH = 256;
 
     /** Counts each record under its field {@code key}. */
     public static final RecordProjection KEY = new RecordProjection(List.of("key"), "", List.of(), null);
 
     public RecordProjection {
-        keyFields = List.copyOf(keyFields);
+
         conditions = List.copyOf(conditions);
-        if (keyFields.isEmpty() || keyFields.size() > MAX_LIST_SIZE) {
-            throw new IllegalArgumentException(
-                    "key has " + keyFields.size() + " fields; it must have 1 to " + MAX_LIST_SIZE);
-        } else if (conditions.size() > MAX_LIST_SIZE) {
+        if (conditions.size() > MAX_LIST_SIZE) {
             throw new IllegalArgumentException(
                     "where has " + conditions.size() + " conditions; it may have " + MAX_LIST_SIZE);
         }
-        keyFields.forEach(field -> checkFieldName("key", field));
-        checkText("separator", separator);
+
         if (weightField != null) {
             checkFieldName("weight", weightField);
         }
+    }
+
+    /** Creates a projection whose key has no network. */
+    public RecordProjection(
+            List<String> keyFields, String separator, List<Condition> conditions, @Nullable String weightField) {
+        this(new KeyFields(keyFields, separator, List.of()), conditions, weightField);
+    }
+
+    public List<String> keyFields() {
+        return key.names();
+    }
+
+    public String separator() {
+        return key.separator();
     }
 
     public static void checkFieldName(String parameter, String name) {

@@ -17,6 +17,13 @@ class ConditionTest {
             encoding in gzip\\, br  ; encoding   ; IN      ; gzip, br
             Time in ms>500           ; Time in ms ; GREATER ; 500
             title=made in a,b        ; title      ; EQUAL   ; made in a,b
+            path$=.mp4               ; path       ; SUFFIX  ; .mp4
+            path !$= .mp4            ; path       ; NOT_SUFFIX ; .mp4
+            path*=a$=b               ; path       ; SUBSTRING ; a$=b
+            path!*=made in a,b       ; path       ; NOT_SUBSTRING ; made in a,b
+            path!^=/a                ; path       ; NOT_PREFIX ; /a
+            price$ =5                ; price$     ; EQUAL   ; 5
+            a$b=c                    ; a$b        ; EQUAL   ; c
             """)
     void tellsAListFromAComparison(String text, String field, Condition.Operator operator, String values) {
         Condition condition = Condition.parse(text);
@@ -28,8 +35,8 @@ class ConditionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a in", "a in b,", "a in (b,c)", "a in 'b','c'"})
-    void refusesAnInvalidList(String text) {
+    @ValueSource(strings = {"a in", "a in b,", "a in (b,c)", "a in 'b','c'", "a*=", "a!$=", "$=b"})
+    void refusesAnInvalidListOrAnEmptyPart(String text) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Condition.parse(text))
                 .withMessageStartingWith("where");

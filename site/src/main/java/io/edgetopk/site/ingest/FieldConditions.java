@@ -4,7 +4,6 @@ import io.edgetopk.protocol.ranking.Condition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.transport.IpNetwork;
-import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.doubles.DoubleOpenHashSet;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -22,11 +21,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Each condition has one bit: the n-th condition of a projection on this field is that projection's bit in <i>layer</i> n.
  * Each operand has the mask of the conditions that name it. A value's <i>hits</i> are the union of the masks of the operands
  * that it matches, and a condition is false if its hit differs from its sign. So a list or a negation costs nothing, and a new
- * kind of operand only has to add its hits. Texts are found by one hash lookup, and prefixes by one for each distinct length.
+ * kind of operand only has to add its hits. Texts are found by one hash lookup, prefixes and suffixes by one for each distinct length,
+ * networks by a binary search, and substrings in one pass over the value.
  */
 final class FieldConditions {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Test<T>(T operand, long[] mask) {}
+    private record Comparison(DoublePredicate operand, long[] mask) {}
+
+    /** The mask of each operand, while the tables are built. */
+    private static final class Operands {
+        final Map<String, long[]> texts = new HashMap<>();
+        final Map<String, long[]> prefixes = new HashMap<>();
+        final Map<String, long[]> suffixes = new HashMap<>();
+        final Map<String, long[]> substrings = new HashMap<>();
+        final Map<IpNetwork, long[]> networks = new HashMap<>();
+    }
 
     private final String fieldName;
 
@@ -44,13 +53,15 @@ final class FieldConditions {
 
     private final OperandTable texts;
     private final OperandTable prefixes;
+    private final OperandTable suffixes;
+    private final @Nullable SubstringTable substrings;
+    private final @Nullable NetworkTable networks;
     private final Map<BigInteger, long[]> masksByWholeNumber = new HashMap<>();
 
     /** Those numbers, so that few values need an exact conversion. */
     private final DoubleOpenHashSet roundedNumbers = new DoubleOpenHashSet();
 
-    private final List<Test<IpNetwork>> networks = new ArrayList<>();
-    private final List<Test<DoublePredicate>> comparisons = new ArrayList<>();
+    private final List<Comparison> comparisons = new ArrayList<>();
 
     FieldConditions(String fieldName, List<RecordProjection> projections) {
         this.fieldName = fieldName;
@@ -76,13 +87,15 @@ final class FieldConditions {
                 }
             }
         }
-        Map<String, long[]> masksByText = new HashMap<>();
-        Map<String, long[]> masksByPrefix = new HashMap<>();
-        masksByCondition.forEach((condition, mask) -> addCondition(condition, mask, masksByText, masksByPrefix));
+        var operands = new Operands();
+        masksByCondition.forEach((condition, mask) -> addCondition(condition, mask, operands));
         // A value that is one of the texts then needs no conversion.
-        masksByText.forEach((text, mask) -> addHits(mask, findWholeNumberMask(text)));
-        texts = new OperandTable(masksByText);
-        prefixes = new OperandTable(masksByPrefix);
+        operands.texts.forEach((text, mask) -> addHits(mask, findWholeNumberMask(text)));
+        texts = new OperandTable(operands.texts);
+        prefixes = new OperandTable(operands.prefixes);
+        suffixes = new OperandTable(operands.suffixes);
+        substrings = operands.substrings.isEmpty() ? null : new SubstringTable(operands.substrings);
+        networks = operands.networks.isEmpty() ? null : new NetworkTable(operands.networks, positive.length);
     }
 
     String getFieldName() {
@@ -95,14 +108,17 @@ final class FieldConditions {
     }
 
     /** Adds the projections with a false or an undecidable condition on the field at {@code index} to {@code verdicts}. */
-    void evaluate(ParsedRecord record, int index, long[] hits, Verdicts verdicts) {
+    void evaluate(ParsedRecord record, int index, long[] hits, AddressReader address, Verdicts verdicts) {
         if (!record.has(index)) {
             verdicts.addUnusable(users, /* isUnset= */ true);
             return;
         }
         Arrays.fill(hits, 0);
         addTextHits(record, index, hits);
-        addNetworkHits(record, index, hits);
+        addPartHits(record.getBytes(index), record.getStart(index), record.getEnd(index), hits);
+        if (networks != null && address.tryRead(record.getBytes(index), record.getStart(index), record.getEnd(index))) {
+            addHits(hits, networks.findMask(address));
+        }
         addComparisonHits(record, index, hits, verdicts);
         for (int start = 0; start < hits.length; start += wordCount) {
             for (int word = 0; word < wordCount; word++) {
@@ -120,20 +136,23 @@ final class FieldConditions {
             mask = findWholeNumberMask(record.getText(index));
         }
         addHits(hits, mask);
+    }
+
+    private void addPartHits(byte[] bytes, int start, int end, long[] hits) {
         for (int length : prefixes.getLengths()) {
-            if (length > record.getEnd(index) - start) {
+            if (length > end - start) {
                 break;
             }
             addHits(hits, prefixes.findMask(bytes, start, start + length));
         }
-    }
-
-    private void addNetworkHits(ParsedRecord record, int index, long[] hits) {
-        byte[] address = networks.isEmpty() ? null : NetUtil.createByteArrayFromIpAddressString(record.getText(index));
-        for (int position = 0; address != null && position < networks.size(); position++) {
-            if (networks.get(position).operand().contains(address)) {
-                addHits(hits, networks.get(position).mask());
+        for (int length : suffixes.getLengths()) {
+            if (length > end - start) {
+                break;
             }
+            addHits(hits, suffixes.findMask(bytes, end - length, end));
+        }
+        if (substrings != null) {
+            substrings.addHits(bytes, start, end, hits);
         }
     }
 
@@ -155,20 +174,22 @@ final class FieldConditions {
         return Condition.parseWholeNumber(text).map(masksByWholeNumber::get).orElse(null);
     }
 
-    private void addCondition(
-            Condition condition, long[] mask, Map<String, long[]> masksByText, Map<String, long[]> masksByPrefix) {
+    private void addCondition(Condition condition, long[] mask, Operands operands) {
         Condition.Operator operator = condition.operator();
-        if (operator != Condition.Operator.NOT_EQUAL && operator != Condition.Operator.NOT_IN) {
+        if (!operator.isNegation()) {
             Masks.addAll(positive, mask);
         }
         for (String operand : condition.listValues()) {
             switch (operator) {
-                case EQUAL, NOT_EQUAL -> addText(operand, mask, masksByText);
+                case EQUAL, NOT_EQUAL -> addText(operand, mask, operands.texts);
                 case IN, NOT_IN -> {
-                    addText(operand, mask, masksByText);
-                    IpNetwork.parse(operand).ifPresent(network -> networks.add(new Test<>(network, mask)));
+                    addText(operand, mask, operands.texts);
+                    IpNetwork.parse(operand)
+                            .ifPresent(network -> Masks.addAll(getMask(operands.networks, network), mask));
                 }
-                case PREFIX -> Masks.addAll(getMask(masksByPrefix, operand), mask);
+                case PREFIX, NOT_PREFIX -> Masks.addAll(getMask(operands.prefixes, operand), mask);
+                case SUFFIX, NOT_SUFFIX -> Masks.addAll(getMask(operands.suffixes, operand), mask);
+                case SUBSTRING, NOT_SUBSTRING -> Masks.addAll(getMask(operands.substrings, operand), mask);
                 case LESS -> addComparison(operand, mask, limit -> value -> value < limit);
                 case LESS_OR_EQUAL -> addComparison(operand, mask, limit -> value -> value <= limit);
                 case GREATER -> addComparison(operand, mask, limit -> value -> value > limit);
@@ -186,7 +207,7 @@ final class FieldConditions {
     }
 
     private void addComparison(String limit, long[] mask, Function<Double, DoublePredicate> predicateFactory) {
-        comparisons.add(new Test<>(predicateFactory.apply(Double.valueOf(limit)), mask));
+        comparisons.add(new Comparison(predicateFactory.apply(Double.valueOf(limit)), mask));
         Masks.addAll(numeric, mask);
     }
 

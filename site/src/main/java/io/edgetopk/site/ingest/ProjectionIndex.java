@@ -1,6 +1,7 @@
 package io.edgetopk.site.ingest;
 
 import io.edgetopk.protocol.ranking.Condition;
+import io.edgetopk.protocol.ranking.KeyFields;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.ActiveProjections;
 import java.util.LinkedHashMap;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * and joined into a key once, however many of them use it. A projection's bit in a mask is its index here. Immutable.
  */
 final class ProjectionIndex {
-    record KeyFields(List<String> names, String separator) {}
 
     private record Cached(Set<RecordProjection> projections, ProjectionIndex index) {}
 
@@ -38,7 +38,7 @@ final class ProjectionIndex {
                 .toList();
         for (int index = 0; index < projections.size(); index++) {
             RecordProjection projection = projections.get(index);
-            addUser(usersByKey, new KeyFields(projection.keyFields(), projection.separator()), index);
+            addUser(usersByKey, projection.key(), index);
             if (projection.weightField() != null) {
                 addUser(usersByWeightField, projection.weightField(), index);
             }

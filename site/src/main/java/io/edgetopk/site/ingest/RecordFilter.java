@@ -20,6 +20,7 @@ public final class RecordFilter {
 
     private final ParsedRecord record;
     private final Verdicts verdicts;
+    private final AddressReader address = new AddressReader();
     private final TestedField[] testedFields;
     private final WeightField[] weightFields;
     private final long[] weights;
@@ -64,7 +65,7 @@ public final class RecordFilter {
     void evaluateRecord() {
         verdicts.clear();
         for (TestedField field : testedFields) {
-            field.conditions().evaluate(record, field.index(), field.hits(), verdicts);
+            field.conditions().evaluate(record, field.index(), field.hits(), address, verdicts);
         }
         for (int position = 0; position < weights.length; position++) {
             WeightField field = weightFields[position];

@@ -2,15 +2,14 @@ package io.edgetopk.site.ingest;
 
 import static io.edgetopk.records.ParsedRecord.KEY_INDEX;
 
+import io.edgetopk.protocol.ranking.KeyFields;
 import io.edgetopk.protocol.ranking.RecordProjection;
-import io.edgetopk.records.KeyValidator;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.ProjectedColumn;
 import io.edgetopk.site.storage.table.KeyColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -58,7 +57,7 @@ final class RecordProjector {
         keyFieldUsers = Masks.createEmpty(columns.length);
         List<JoinedKey> keys = new ArrayList<>();
         index.getUsersByKey().forEach((key, users) -> {
-            if (key.names().equals(RecordProjection.KEY.keyFields())) {
+            if (key.isPlainField() && key.names().equals(RecordProjection.KEY.keyFields())) {
                 Masks.addAll(keyFieldUsers, users);
                 createColumns(users, batch.getKeys());
             } else {
@@ -159,17 +158,15 @@ final class RecordProjector {
     /** The key that one list of fields gives. It is built only if a projection counts the record. */
     private final class JoinedKey {
         final KeyColumn column = new KeyColumn();
-        final int[] indexes;
-        final byte[] separator;
+        final KeyJoiner joiner;
         final long[] users;
         boolean isValid;
         int offset;
         int length;
 
-        JoinedKey(ProjectionIndex.KeyFields fields, long[] users) {
+        JoinedKey(KeyFields fields, long[] users) {
             this.users = users;
-            indexes = fields.names().stream().mapToInt(record::findIndex).toArray();
-            separator = fields.separator().getBytes(StandardCharsets.UTF_8);
+            joiner = new KeyJoiner(fields, record);
         }
 
         void build() {
@@ -177,11 +174,10 @@ final class RecordProjector {
             if (!verdicts.isCountedByAny(users)) {
                 return;
             }
-            length = record.getJoinedLength(indexes, separator.length);
-            if (length > 0 && length <= KeyValidator.MAX_KEY_LENGTH) {
+            length = joiner.prepareKey();
+            if (length != KeyJoiner.NO_KEY) {
                 offset = keyBuffer.allocate(length);
-                record.copyJoined(indexes, separator, keyBuffer.getBytes(), offset);
-                isValid = record.validateKey(keyBuffer.getBytes(), offset, offset + length) == null;
+                isValid = joiner.tryCopyKey(keyBuffer.getBytes(), offset, length);
             }
             if (!isValid) {
                 verdicts.addUnusable(users, /* isUnset= */ true);

@@ -14,8 +14,8 @@ import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.records.RecordHandler;
 import io.edgetopk.records.RecordReader;
 import io.edgetopk.records.Rejection;
-import io.edgetopk.transport.IpNetwork;
 import io.netty.util.NetUtil;
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +33,27 @@ final class RecordFilterTest {
     private static final List<String> TEXTS = Stream.concat(
                     NUMBERS.stream(), Stream.of("0404", "4.04e2", "/", "/a", "/a/b", "/é", "-", "10.0.0.1", "::1"))
             .toList();
-    private static final List<String> NETWORKS = List.of("10.0.0.0/8", "10.1.0.0/16", "::/64");
-    private static final List<String> OTHER_VALUES = List.of("", "40.4e1", "-0.0", "502, 404", "/a/c", "10.1.2.3", "7");
+    private static final List<String> NETWORKS = List.of(
+            "10.0.0.0/8", "10.1.0.0/16", "10.1.2.3/32", "0.0.0.0/0", "::/64", "::/0", "2001:db8::1/33", "ffff::/16");
+    private static final List<String> OTHER_VALUES = List.of(
+            "",
+            "40.4e1",
+            "-0.0",
+            "502, 404",
+            "/a/c",
+            "10.1.2.3",
+            "7",
+            "10.1.2.4",
+            "11.0.0.0",
+            "255.255.255.255",
+            "10.0.0.256",
+            "10.0.0",
+            "10.0.0.1.",
+            "::ffff:10.1.2.3",
+            "2001:db8:7fff::",
+            "2001:db8:8000::",
+            "ffff::1",
+            "x/a/b/é");
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -99,6 +118,11 @@ final class RecordFilterTest {
             case EQUAL -> isEqual(text, condition.value());
             case NOT_EQUAL -> !isEqual(text, condition.value());
             case PREFIX -> text.startsWith(condition.value());
+            case NOT_PREFIX -> !text.startsWith(condition.value());
+            case SUFFIX -> text.endsWith(condition.value());
+            case NOT_SUFFIX -> !text.endsWith(condition.value());
+            case SUBSTRING -> text.contains(condition.value());
+            case NOT_SUBSTRING -> !text.contains(condition.value());
             case LESS -> number < Double.parseDouble(condition.value());
             case LESS_OR_EQUAL -> number <= Double.parseDouble(condition.value());
             case GREATER -> number > Double.parseDouble(condition.value());
@@ -118,7 +142,23 @@ final class RecordFilterTest {
         byte[] address = NetUtil.createByteArrayFromIpAddressString(text);
         return condition.listValues().stream()
                 .anyMatch(item -> isEqual(text, item)
-                        || (address != null && IpNetwork.parse(item).stream().anyMatch(net -> net.contains(address))));
+                        || (address != null && NETWORKS.contains(item) && isInNetwork(address, item)));
+    }
+
+    /** Compares the leading binary digits. */
+    private static boolean isInNetwork(byte[] address, String network) {
+        String[] parts = network.split("/", -1);
+        String expected = formatBits(NetUtil.createByteArrayFromIpAddressString(parts[0]));
+        String actual = formatBits(address).replaceFirst("^0{80}1{16}", "");
+        return actual.length() == expected.length()
+                && actual.startsWith(expected.substring(0, Integer.parseInt(parts[1])));
+    }
+
+    private static String formatBits(byte[] bytes) {
+        return new BigInteger(1, bytes)
+                .setBit(Byte.SIZE * bytes.length)
+                .toString(2)
+                .substring(1);
     }
 
     private RecordProjection createProjection() {

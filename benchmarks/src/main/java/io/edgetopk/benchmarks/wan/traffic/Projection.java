@@ -21,7 +21,7 @@ public record Projection(KeyField keyField, String uniqueKeyName, List<Condition
 
     /** Throws an {@link IllegalArgumentException} if {@code source} uses a field that is not modelled. */
     public static Projection of(RecordProjection source) {
-        String key = String.join(",", source.keyFields());
+        String key = String.join(",", source.key().listTexts());
         KeyField keyField = switch (source.keyFields().contains(REQUEST_ID_FIELD) ? REQUEST_ID_FIELD : key) {
             case "key", "target", "path" -> KeyField.OBJECT;
             case "client" -> KeyField.CLIENT;
@@ -61,6 +61,8 @@ public record Projection(KeyField keyField, String uniqueKeyName, List<Condition
             case EQUAL -> value.equals(Integer.toString(status));
             case NOT_EQUAL -> !value.equals(Integer.toString(status));
             case PREFIX -> Integer.toString(status).startsWith(value);
+            case NOT_PREFIX, SUFFIX, NOT_SUFFIX, SUBSTRING, NOT_SUBSTRING ->
+                throw new IllegalArgumentException("where=" + condition + " is not modelled");
             case LESS -> status < Double.parseDouble(value);
             case LESS_OR_EQUAL -> status <= Double.parseDouble(value);
             case GREATER -> status > Double.parseDouble(value);

@@ -1,14 +1,14 @@
 package io.edgetopk.site.storage.retained;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.ranking.Condition;
+import io.edgetopk.protocol.ranking.KeyFields;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.records.ParsedRecord;
+import io.edgetopk.site.ingest.KeyJoiner;
 import io.edgetopk.site.ingest.RecordFilter;
 import io.edgetopk.site.storage.EventBatch;
 import io.edgetopk.site.storage.disk.ByteReader;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCounter {
     private static final long UNKNOWN = Long.MIN_VALUE;
-    private static final int INVALID_KEY = -1;
+
     private static final int[] ALL_ROWS =
             IntStream.range(0, BlockBuilder.MAX_ROWS).toArray();
 
@@ -62,14 +62,14 @@ final class BlockCounter {
         fieldNames = query.listFieldNames();
         record = new ParsedRecord(fieldNames);
         record.clear(/* isAsciiLine= */ false);
-        rankedKey = new JoinedKey(projection.keyFields(), projection.separator());
+        rankedKey = new JoinedKey(projection.key());
         for (KeyMatch match : query.window() instanceof Window.Past past ? past.matches() : List.<KeyMatch>of()) {
             byte[] expected = match.key().toByteArray();
-            if (match.keyFields().size() == 1) {
-                lookups.add(new Lookup(match.keyFields().get(0), expected, hasher.computeHash(expected)));
+            if (match.fields().isPlainField()) {
+                lookups.add(new Lookup(match.fields().names().get(0), expected, hasher.computeHash(expected)));
             } else {
-                var key = new JoinedKey(match.keyFields(), match.separator());
-                steps.add(new Step(match.keyFields(), () -> key.isEqualTo(expected) ? 1 : EventBatch.FILTERED));
+                var key = new JoinedKey(match.fields());
+                steps.add(new Step(match.fields().names(), () -> key.isEqualTo(expected) ? 1 : EventBatch.FILTERED));
             }
         }
         for (Condition condition : projection.conditions()) {
@@ -131,8 +131,8 @@ final class BlockCounter {
                 return;
             }
             fields.loadRow(row);
-            int length = weight < 0 ? INVALID_KEY : rankedKey.build();
-            if (length == INVALID_KEY) {
+            int length = weight < 0 ? KeyJoiner.NO_KEY : rankedKey.build();
+            if (length == KeyJoiner.NO_KEY) {
                 step.recordSkipped();
                 continue;
             }
@@ -272,37 +272,29 @@ final class BlockCounter {
 
     /** The key that some fields of {@link #record} give. */
     private final class JoinedKey {
-        private final int[] indexes;
-        private final byte[] separator;
+        private final KeyJoiner joiner;
         private final byte[] bytes = new byte[Key.MAX_LENGTH];
 
-        JoinedKey(List<String> names, String separatorText) {
-            indexes = findIndexes(names);
-            separator = separatorText.getBytes(UTF_8);
+        JoinedKey(KeyFields fields) {
+            joiner = new KeyJoiner(fields, record);
         }
 
         boolean isEqualTo(byte[] expected) {
-            if (record.getJoinedLength(indexes, separator.length) != expected.length) {
-                return false;
-            }
-            record.copyJoined(indexes, separator, bytes, 0);
-            return Arrays.equals(bytes, 0, expected.length, expected, 0, expected.length);
+            return joiner.prepareKey() == expected.length
+                    && joiner.tryCopyKey(bytes, 0, expected.length)
+                    && Arrays.equals(bytes, 0, expected.length, expected, 0, expected.length);
         }
 
-        /** Writes the key to {@link #bytes}, and returns its length or {@link #INVALID_KEY}. */
+        /** Writes the key to {@link #bytes}, and returns its length or {@link KeyJoiner#NO_KEY}. */
         int build() {
-            int length = record.getJoinedLength(indexes, separator.length);
-            if (length < 1 || length > bytes.length) {
-                return INVALID_KEY;
-            }
-            record.copyJoined(indexes, separator, bytes, 0);
-            return record.validateKey(bytes, 0, length) == null ? length : INVALID_KEY;
+            int length = joiner.prepareKey();
+            return length != KeyJoiner.NO_KEY && joiner.tryCopyKey(bytes, 0, length) ? length : KeyJoiner.NO_KEY;
         }
 
         /** Returns {@code weight}, or 0 if the record has no valid key. */
         long addTo(KeySink sink, long weight) {
             int length = build();
-            if (length == INVALID_KEY) {
+            if (length == KeyJoiner.NO_KEY) {
                 return 0;
             }
             sink.addWeight(bytes, 0, length, weight);
