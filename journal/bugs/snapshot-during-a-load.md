@@ -15,6 +15,6 @@ of the fault on modelled sites did not reproduce it. The wrong guesses were a de
 **Fix.** `AppendGuard` holds a snapshot's last chunk until the previous snapshot is loaded.
 
 Any other cause of a stalled replica had the same effect, because `ProgressWatchdog` expected no progress while no leader was known, and an elected replica that is
-not ready counts as none. A replica is now always expected to apply its own commit index. After 10 s without progress it steps down and holds no election, and after 60 s it exits.
+not ready counts as none. A replica is now always expected to apply its own commit index. It [does not lead](../elections-and-backlog.md) meanwhile, and exits after 60 s.
 
 **Test.** `SnapshotTransferTest.followerLoadsASnapshotThatArrivesWhileItLoadsThePreviousOne`, and `StalledReplicaTest`.

@@ -3,19 +3,18 @@ package io.edgetopk.coordinator.replication;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Follows the replica's role, and corrects it where Ratis does not: it starts and pauses elections, and steps down on a
- * full or stalled disk, if its entries reach no follower, or if it has stopped applying them. It polls, because Ratis has no callback for a follower's loss of its leader.
+ * full or stalled disk, if its entries reach no follower, or if it is far behind with applying them. It polls, because Ratis has no callback for a follower's loss of its leader.
  */
 final class RoleMonitor {
     /** Adds about 1% to a failover. */
     static final long POLL_INTERVAL_MS = 10;
-
-    /** A stalled replica can have the longest log, and its heartbeats would prevent another election. */
-    private static final long APPLY_STALL_TIMEOUT_MS = 10_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(RoleMonitor.class);
 
@@ -25,11 +24,15 @@ final class RoleMonitor {
     private final DiskSpaceMonitor diskSpace;
     private final LogSyncMonitor logSync = new LogSyncMonitor();
     private final CommitStallMonitor commitStall;
-    private final StallTimer applyStall = new StallTimer();
+    private final ApplyBacklog backlog;
     private final BiConsumer<Leadership, Leadership> onChange;
     private final SilenceDetector silenceDetector;
     private final Runnable onSuspicion;
     private volatile Leadership leadership = Leadership.NONE;
+
+    /** By the probes, since a candidate's pre-vote also ends the leader's silence. */
+    private volatile boolean hasLeadingPeer;
+
     private long lastPollMs;
     private long runningSinceMs;
 
@@ -51,6 +54,7 @@ final class RoleMonitor {
         this.candidacyGuard = candidacyGuard;
         this.diskSpace = diskSpace;
         this.onChange = onChange;
+        backlog = new ApplyBacklog(settings.getRequestTimeoutMs(), MonotonicClock.getNowMs());
         commitStall = new CommitStallMonitor(settings.getRequestTimeoutMs());
     }
 
@@ -66,6 +70,7 @@ final class RoleMonitor {
 
     /** Call it on one thread, after each round of probes. It also covers a leader whose first entry is not committed. */
     void handleReports(ReplicaReport self, Map<String, ReplicaReport> reports) {
+        hasLeadingPeer = reports.values().stream().anyMatch(ReplicaReport::isLeader);
         long commitIndex = node.getCommitIndex();
         boolean isUndelivered = CommitStallMonitor.isMajorityWithoutEntries(
                 self, commitIndex, reports, id -> node.isReplicatingTo(id, settings.getRequestTimeoutMs()));
@@ -83,12 +88,11 @@ final class RoleMonitor {
                 node.getLastEntry().index(),
                 leadership.isSelf() && node.getMembership().current().size() > 1,
                 MonotonicClock.getNowMs());
-        long applyStallMs =
-                applyStall.measureStallMs(node.getAppliedIndex(), node.getCommitIndex(), MonotonicClock.getNowMs());
-        boolean hasStoppedApplying = applyStallMs >= APPLY_STALL_TIMEOUT_MS
+        boolean isBehind = backlog.checkMustNotLead(
+                        findRole(), node.getAppliedIndex(), node.getCommitIndex(), MonotonicClock.getNowMs())
                 && node.getMembership().current().size() > 1;
         Optional<String> stepDownReason = findDiskFault()
-                .or(() -> hasStoppedApplying ? Optional.of("applies no committed entry") : Optional.empty())
+                .or(() -> isBehind ? Optional.of("is behind with applying its log") : Optional.empty())
                 .or(() -> commitStall.mustNotLead(MonotonicClock.getNowMs())
                         ? Optional.of("cannot send its entries")
                         : Optional.empty());
@@ -106,6 +110,19 @@ final class RoleMonitor {
                     current.leaderId() == null ? "no leader" : current.leaderId() + " leads");
             onChange.accept(previous, current);
         }
+    }
+
+    private ApplyBacklog.Role findRole() {
+        DivisionInfo info = node.getDivision().getInfo();
+        if (info.isLeaderReady()) {
+            return ApplyBacklog.Role.READY;
+        } else if (info.isLeader()) {
+            TermIndex committed = node.getDivision().getRaftLog().getTermIndex(node.getCommitIndex());
+            return committed != null && committed.getTerm() == info.getCurrentTerm()
+                    ? ApplyBacklog.Role.ELECTED
+                    : ApplyBacklog.Role.REPLICATING;
+        }
+        return hasLeadingPeer ? ApplyBacklog.Role.FOLLOWER : ApplyBacklog.Role.LEADERLESS;
     }
 
     /** The followers start their elections in id order, so that they do not split the vote. */
