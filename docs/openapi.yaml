@@ -316,6 +316,7 @@ paths:
                         labels: {type: object, additionalProperties: {type: string}}
                         state: {type: string, enum: [active, log_lost, retired]}
                         reachable: {type: boolean}
+                        revoked_before: {type: string, format: date-time, description: Its certificates that were issued earlier are refused.}
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -622,6 +623,28 @@ paths:
       description: >-
         If the next log is a new one, what the site has reported stays counted as the retired site `log-LOG_ID`.
         A restored backup of the same log replaces those reports.
+      security: [{adminToken: []}]
+      parameters:
+        - {$ref: "#/components/parameters/SiteId"}
+        - {$ref: "#/components/parameters/IfMatch"}
+        - {$ref: "#/components/parameters/IfNoneMatch"}
+        - {name: discard, in: query, schema: {type: boolean, default: false}, description: Removes the reported events from every ranking.}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "412": {$ref: "#/components/responses/PreconditionFailed"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/sites/{id}/revoke:
+    post:
+      operationId: revokeSite
+      tags: [coordinator]
+      summary: Refuse every certificate that has been issued to a site so far
+      description: The site need not be registered. A certificate that is issued later admits it again.
       security: [{adminToken: []}]
       parameters:
         - {$ref: "#/components/parameters/SiteId"}

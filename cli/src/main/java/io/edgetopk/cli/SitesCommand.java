@@ -10,19 +10,24 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "sites", description = "List, retire or reset sites.")
+@Command(name = "sites", description = "List, retire, reset or revoke sites.")
 final class SitesCommand {
-    private record LabelledSite(@JsonUnwrapped TopK.Site site, Map<String, String> labels) {}
+    private record LabelledSite(
+            @JsonUnwrapped TopK.Site site,
+            Map<String, String> labels,
+            @Nullable Instant revokedBefore) {}
 
     @Command(name = "list", description = "List every registered site, as of its latest report.")
     void listSites(@Mixin CoordinatorOptions coordinators, @Mixin ListingOptions listing) throws IOException {
@@ -57,7 +62,7 @@ final class SitesCommand {
                         null,
                         labels);
             } else {
-                sites.add(new LabelledSite(site, registered.labels()));
+                sites.add(new LabelledSite(site, registered.labels(), registered.revokedBefore()));
                 table.addRow(
                         site.id(),
                         site.state(),
@@ -103,6 +108,33 @@ final class SitesCommand {
                                 + " backup, the backup's events replace what it has reported.",
                 siteId);
         coordinators.postCommand(resource + "/reset" + (discardsReports ? "?discard=true" : ""), null);
+    }
+
+    @Command(
+            name = "revoke",
+            description =
+                    "Refuse every certificate issued to a site so far. One that 'certs --renew' issues later admits it again.")
+    void revokeSite(
+            @Mixin CoordinatorOptions coordinators,
+            @Mixin Confirmation confirmation,
+            @Option(names = "--discard", description = "Also remove the site's reported events from every ranking.")
+                    boolean discardsReports,
+            @Parameters(paramLabel = "SITE", description = "The site's id.") String siteId)
+            throws IOException {
+        String checkedId = new NodeIdentity(NodeRole.SITE, siteId).id();
+        if (discardsReports) {
+            confirmation.requireReply(
+                    "This removes the events of site " + siteId
+                            + " from every ranking, and raises its generation. They return only if"
+                            + " the site is admitted again with its present data directory.",
+                    siteId);
+        }
+        coordinators
+                .getOutput()
+                .println(coordinators
+                        .createClient()
+                        .revokeSite(checkedId, discardsReports)
+                        .message());
     }
 
     /**

@@ -29,6 +29,18 @@ public final class AdminClient {
         endpoints = new Endpoints(coordinatorUrls, options, DEFAULT_REQUEST_TIMEOUT);
     }
 
+    /**
+     * Makes the coordinators refuse every certificate that has been issued to the site so far.
+     *
+     * @param discardsReports also removes its events from every ranking
+     */
+    public Admin.Result revokeSite(String siteId, boolean discardsReports) throws IOException {
+        return post(
+                "/v1/admin/sites/" + Endpoints.encodeComponent(siteId) + "/revoke?discard=" + discardsReports,
+                null,
+                Admin.Result.class);
+    }
+
     public <T> T get(String path, Class<T> responseType) throws IOException {
         return endpoints.retryWithHealthCheck(
                 Endpoints::isTransient,

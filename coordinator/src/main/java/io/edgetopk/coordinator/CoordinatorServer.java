@@ -7,6 +7,7 @@ import io.edgetopk.coordinator.admin.AdminApi;
 import io.edgetopk.coordinator.admin.QueryApi;
 import io.edgetopk.coordinator.admin.RankingAdmission;
 import io.edgetopk.coordinator.admin.RevisionApi;
+import io.edgetopk.coordinator.admin.RevocationApi;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodDriver;
 import io.edgetopk.coordinator.history.PeriodHistory;
@@ -178,7 +179,7 @@ public final class CoordinatorServer implements Closeable {
         registerMetrics();
         var router = new Router();
         var rankingRouter = new RankingRouter(router, reader);
-        new ReadApi(rankingRouter, streams).addRoutes();
+        new ReadApi(rankingRouter, streams, driver::getCatalog).addRoutes();
         new HistoryApi(answerHistory, periodHistory).addRoutes(rankingRouter);
         new CountApi(replica, driver).addRoutes(rankingRouter);
         router.addRoute(
@@ -194,6 +195,7 @@ public final class CoordinatorServer implements Closeable {
                         new RankingAdmission(driver::readCapacity))
                 .addRoutes(router);
         new QueryApi(replica, driver, rankingRouter, recentStates::getLatest).addRoutes(router);
+        new RevocationApi(replica, driver, recentStates::getLatest).addRoutes(router);
         new RevisionApi(replica, driver).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);

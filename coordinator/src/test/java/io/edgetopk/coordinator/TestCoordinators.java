@@ -183,7 +183,7 @@ public final class TestCoordinators implements AutoCloseable {
                         response -> !response.body().contains("not_current"));
     }
 
-    private Path issueCertificate(NodeIdentity identity) throws IOException {
+    Path issueCertificate(NodeIdentity identity) throws IOException {
         Path directory = root.resolve("tls").resolve(identity.id());
         authority.issueCertificate(identity, directory);
         return directory;

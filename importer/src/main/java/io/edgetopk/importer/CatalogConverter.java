@@ -93,6 +93,7 @@ final class CatalogConverter {
                 log.logId(),
                 log.watermark(),
                 old.labels(),
-                new RegisteredMerge(0, old.receiverLabels(), log));
+                new RegisteredMerge(0, old.receiverLabels(), log),
+                SiteEntry.NOT_REVOKED);
     }
 }

@@ -100,6 +100,13 @@ final class ScenarioInterpreter {
                                         ? Commands.resetAndDiscard(subject)
                                         : Commands.reset(subject))
                         .ifPresent(output::add);
+            case "revoke" ->
+                cluster.commit(Commands.revoke(
+                                subject,
+                                TestCluster.START_EPOCH_MS + cluster.getNowMs(),
+                                arguments.contains("--discard")))
+                        .ifPresent(output::add);
+            case "issue" -> site.issuedAtMs = TestCluster.START_EPOCH_MS + cluster.getNowMs();
             case "kept-watermarks" -> output.add(new TreeMap<>(site.registration.getKeptWatermarks()).toString());
             case "create" ->
                 cluster.commit(Commands.putRanking(subject, RankingDefinition.fromFields(parseOptions(arguments))))

@@ -187,7 +187,7 @@ final class TestCluster {
     void connect(TestSite site) {
         long linkId = nextId++;
         links.put(linkId, site);
-        handleCoordinatorOutput(coordinator.handleConnected(linkId, site.id, nowMs));
+        handleCoordinatorOutput(coordinator.handleAuthenticated(linkId, site.id, site.issuedAtMs));
         handleSiteOutput(
                 site, site.protocol.handleConnected(linkId, "c1", /* relayed= */ false, site.readClockMs(nowMs)));
     }

@@ -44,6 +44,9 @@ final class TestSite implements SiteLog, JournalStore {
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+    /** When its TLS certificate was issued. */
+    long issuedAtMs = 1;
+
     boolean isDiskFull;
     boolean isAtTotalLimit;
     boolean findsLocators = true;

@@ -171,6 +171,7 @@ class OpenApiIT {
                         + operation
                                 .path()
                                 .replace("queries/{id}", "queries/" + queryId)
+                                .replace("{id}/revoke", "-invalid/revoke")
                                 .replace("{id}", operation.method().equals("get") ? "s1" : "unknown")
                                 .replace("{name}", operation.method().equals("get") ? "default" : "INVALID")
                                 .replace("{time}", "2027-01-08T18:00:00Z")

@@ -289,6 +289,15 @@ public final class AdminApi {
 
     private CompletableFuture<Response> runOperation(
             Request request, Supplier<CompletableFuture<CommitResult>> operation, String successMessage) {
+        return runOperation(replica, request, operation, () -> successMessage);
+    }
+
+    /** Runs {@code operation} after a barrier, and turns its result into the response. */
+    static CompletableFuture<Response> runOperation(
+            RaftReplica replica,
+            Request request,
+            Supplier<CompletableFuture<CommitResult>> operation,
+            Supplier<String> describeSuccess) {
         return HttpFailures.mapNotCurrent(replica.awaitBarrier())
                 .thenCompose(ignored -> checkClientIsWaiting(request))
                 .thenCompose(ignored -> HttpFailures.mapUnavailable(operation.get(), 504, "outcome_unknown"))
@@ -299,6 +308,7 @@ public final class AdminApi {
                                 ? new HttpException(412, "precondition_failed", refusal)
                                 : new HttpException(409, "refused", refusal);
                     }
+                    String successMessage = describeSuccess.get();
                     LOG.info("An operator {}", successMessage);
                     return createResponse(successMessage);
                 });
@@ -327,7 +337,7 @@ public final class AdminApi {
         }
     }
 
-    private static String checkId(NodeRole role, String id) {
+    static String checkId(NodeRole role, String id) {
         try {
             return new NodeIdentity(role, Objects.requireNonNullElse(id, "")).id();
         } catch (IllegalArgumentException e) {

@@ -9,14 +9,18 @@ import io.edgetopk.coordinator.http.QueryParameters;
 import io.edgetopk.coordinator.http.RankingRouter;
 import io.edgetopk.coordinator.state.AppliedState;
 import io.edgetopk.coordinator.state.PublishedRanking;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.SiteEntry;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current answers over HTTP. */
@@ -25,8 +29,10 @@ public final class ReadApi {
 
     private final RankingRouter router;
     private final StreamHub streams;
+    private final Supplier<RankingCatalog> catalog;
 
-    public ReadApi(RankingRouter router, StreamHub streams) {
+    public ReadApi(RankingRouter router, StreamHub streams, Supplier<RankingCatalog> catalog) {
+        this.catalog = catalog;
         this.router = router;
         this.streams = streams;
     }
@@ -71,9 +77,15 @@ public final class ReadApi {
                                 site.id(),
                                 site.labels(),
                                 TopK.SiteState.valueOf(site.state().name()),
-                                site.reachable()))
+                                site.reachable(),
+                                findRevocationTime(site.id())))
                         .toList()))
                 .thenApply(list -> new EncodedJson(list).getResponse(request));
+    }
+
+    private @Nullable Instant findRevocationTime(String siteId) {
+        long timeMs = catalog.get().getRevokedBeforeMs(siteId);
+        return timeMs == SiteEntry.NOT_REVOKED ? null : Instant.ofEpochMilli(timeMs);
     }
 
     private CompletableFuture<Response> scrapeKeys(Request request) {

@@ -17,8 +17,10 @@ import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.message.BackupCodec;
+import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
+import io.edgetopk.transport.tls.PeerCertificate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -85,6 +87,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     private final Map<List<String>, Long> lateCounts = new ConcurrentHashMap<>();
 
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
+    private volatile RankingCatalog catalog = RankingCatalog.INITIAL;
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
@@ -127,6 +130,22 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     public int getLinkCount() {
         return links.size();
+    }
+
+    /** Returns the certificates of the open links. */
+    public Stream<PeerCertificate> listCertificates() {
+        return links.values().stream().map(Link::getPeerCertificate);
+    }
+
+    /** Returns the catalog as of the last applied entry. */
+    public RankingCatalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public boolean isRevoked(PeerCertificate certificate) {
+        return certificate.issueTime().toEpochMilli()
+                < catalog.getRevokedBeforeMs(certificate.identity().id());
     }
 
     public CompletableFuture<RankingCapacity> readCapacity() {
@@ -213,8 +232,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
             return;
         }
         link.prepareDatagrams();
-        submitStep(
-                nowMs -> protocol.handleConnected(link.getId(), link.getPeer().id(), nowMs));
+        long issuedAtMs = link.getPeerCertificate().issueTime().toEpochMilli();
+        submitStep(nowMs ->
+                protocol.handleAuthenticated(link.getId(), link.getPeer().id(), issuedAtMs));
     }
 
     @Override
@@ -261,7 +281,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     }
 
     private Output handleBackupFrame(Link link, byte[] frame, long nowMs) {
-        environment.handleBackupFrame(link, frame);
+        if (protocol.isLinkOpen(link.getId())) {
+            environment.handleBackupFrame(link, frame);
+        }
         return protocol.handleBackupFrame(link.getId(), nowMs);
     }
 
@@ -361,6 +383,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     private void publishState(long logIndex, @Nullable Stamp stamp, Map<String, RankingTrend> restoredTrends) {
         AppliedState previous = recentStates.getLatest();
         AppliedState current = previous.captureNext(protocol, logIndex, stamp, restoredTrends);
+        catalog = protocol.getCatalog();
         environment.sampleAnswers(previous, current);
         recentStates.addState(current);
         environment.handleNewState(previous, current);

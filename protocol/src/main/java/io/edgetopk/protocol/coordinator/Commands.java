@@ -59,6 +59,11 @@ public final class Commands {
         return CommandCodec.encode(new Command.Reset(siteId, /* discardsReports= */ true));
     }
 
+    /** Refuses the site's TLS certificates that were issued before {@code issuedBeforeMs}. {@code discardsReports} adds {@link #resetAndDiscard}. */
+    public static byte[] revoke(String siteId, long issuedBeforeMs, boolean discardsReports) {
+        return CommandCodec.encode(new Command.Revoke(siteId, issuedBeforeMs, discardsReports));
+    }
+
     /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
         return CommandCodec.encode(new Command.PutRanking(name, definition, OmittedSettings.NONE));
@@ -77,7 +82,7 @@ public final class Commands {
         return CommandCodec.encode(new Command.UpdateQueries(command));
     }
 
-    /** {@code command} defines or deletes a ranking, or retires or resets a site. */
+    /** {@code command} defines or deletes a ranking, or retires, resets or revokes a site. */
     public static byte[] addPrecondition(byte[] command, Precondition precondition) {
         return precondition.equals(Precondition.NONE)
                 ? command

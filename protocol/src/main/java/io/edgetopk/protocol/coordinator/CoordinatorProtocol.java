@@ -80,8 +80,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     private final ParallelRunner runner;
     private final int electionTimeoutMs;
 
-    /** The authenticated site of each open link. */
-    private final Map<Long, String> siteIds = new HashMap<>();
+    private final AuthenticatedLinks authenticatedLinks = new AuthenticatedLinks();
 
     /** The links that have sent a hello, oldest first. */
     private final Map<Long, SiteLink> links = new LinkedHashMap<>();
@@ -125,9 +124,21 @@ public final class CoordinatorProtocol implements LinkProtocol {
         }
     }
 
+    /** Adds a link without TLS, as in a simulation. No revocation applies to it. */
     public Output handleConnected(long linkId, String authenticatedSiteId, long nowMs) {
-        siteIds.put(linkId, authenticatedSiteId);
-        return Output.create();
+        return handleAuthenticated(linkId, authenticatedSiteId, Long.MAX_VALUE);
+    }
+
+    /** Adds a link whose TLS certificate was issued at {@code issuedAtMs}, or closes it if that is revoked. */
+    public Output handleAuthenticated(long linkId, String siteId, long issuedAtMs) {
+        Output output = Output.create();
+        authenticatedLinks.addLink(linkId, siteId, issuedAtMs, getCatalog(), output);
+        return output;
+    }
+
+    /** Returns false once the link is closed, or has a revoked certificate. */
+    public boolean isLinkOpen(long linkId) {
+        return authenticatedLinks.findSiteId(linkId) != null;
     }
 
     @Override
@@ -138,7 +149,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     @Override
     public Output handleMessage(long linkId, byte[] frame, long nowMs) {
         return runStep(nowMs, output -> {
-            String siteId = siteIds.get(linkId);
+            String siteId = authenticatedLinks.findSiteId(linkId);
             try {
                 if (siteId != null) {
                     dispatch(linkId, siteId, frame, nowMs, output);
@@ -235,6 +246,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         } else if (command instanceof Batch batch) {
             probeUnreachableSites(batch, output);
         }
+        authenticatedLinks.closeRevokedLinks(getCatalog(), output);
         removeClosedLinks(output);
         return output;
     }
@@ -507,7 +519,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     private void removeLink(long linkId) {
-        siteIds.remove(linkId);
+        authenticatedLinks.removeLink(linkId);
         fragments.remove(linkId);
         SiteLink link = links.remove(linkId);
         if (link != null && leader != null) {

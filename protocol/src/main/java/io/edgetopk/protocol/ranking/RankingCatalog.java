@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param allEntries the rankings in order of creation, and the internal entries
  * @param builtInFollowsOptions true while the leader's options set {@code k} and {@code exactCounts} of the built-in
  *     ranking, which they do until an operator changes it through the API
- * @param sites by id, those that have been reset, retired or merged. Each has a revision of its own, and does not affect {@code version}.
+ * @param sites by id, those that have been reset, retired, merged or revoked. Each has a revision of its own, and does not affect {@code version}.
  */
 public record RankingCatalog(
         int version, List<Entry> allEntries, boolean builtInFollowsOptions, SortedMap<String, SiteEntry> sites) {
@@ -120,16 +120,26 @@ public record RankingCatalog(
                 version, allEntries, builtInFollowsOptions, Collections.unmodifiableSortedMap(updated));
     }
 
-    /** Returns the entries that {@code other} lacks or has in an earlier revision, and those whose merges it lacks. */
+    /** Returns the entries by which {@code other} is {@linkplain #isOutdatedBy outdated}, and those with a later revocation. */
     public List<SiteEntry> findSitesNewerThan(RankingCatalog other) {
         return sites.values().stream()
-                .filter(site -> {
-                    SiteEntry known = other.sites.get(site.siteId());
-                    return known == null
-                            || known.revision() < site.revision()
-                            || (site.merge() != null && known.merge() == null && other.findMerge(site.logId()) == null);
-                })
+                .filter(site ->
+                        other.isOutdatedBy(site) || site.revokedBeforeMs() > other.getRevokedBeforeMs(site.siteId()))
                 .toList();
+    }
+
+    /** Returns true if this catalog lacks {@code site}, has it in an earlier revision, or lacks its merge. */
+    public boolean isOutdatedBy(SiteEntry site) {
+        SiteEntry known = sites.get(site.siteId());
+        return known == null
+                || known.revision() < site.revision()
+                || (site.merge() != null && known.merge() == null && findMerge(site.logId()) == null);
+    }
+
+    /** Returns {@link SiteEntry#revokedBeforeMs} of any site. */
+    public long getRevokedBeforeMs(String siteId) {
+        SiteEntry entry = sites.get(siteId);
+        return entry == null ? SiteEntry.NOT_REVOKED : entry.revokedBeforeMs();
     }
 
     public @Nullable RegisteredMerge findMerge(long logId) {

@@ -6,7 +6,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the catalog holds of a site that has been reset, retired or merged, so that a rebuilt cluster learns it from any other site.
+ * What the catalog holds of a site that has been reset, retired, merged or revoked, so that a rebuilt cluster learns it from any other site.
  *
  * @param revision increases with each change of this record, also across rebuilds
  * @param lostBeforeMs events that the site saved before this time may be lost, or {@link #NO_LOSS}
@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param logId 0 unless the site has ended with a known log
  * @param keptWatermark up to where the cluster counts that log
  * @param labels null unless the site has ended with known labels
+ * @param revokedBeforeMs its TLS certificates that were issued before this time are refused, or {@link #NOT_REVOKED}. It never
+ *     decreases, so it needs no revision: of two entries, the later time applies.
  */
 public record SiteEntry(
         int revision,
@@ -26,9 +28,32 @@ public record SiteEntry(
         long logId,
         long keptWatermark,
         @Nullable SortedMap<String, String> labels,
-        @Nullable RegisteredMerge merge) {
+        @Nullable RegisteredMerge merge,
+        long revokedBeforeMs) {
     public static final long NOT_ENDED = Long.MAX_VALUE;
     public static final long NO_LOSS = 0;
+    public static final long NOT_REVOKED = 0;
+
+    /** Returns what the absence of an entry states. Its revision precedes that of any other. */
+    public static SiteEntry createEmpty(String siteId) {
+        return new SiteEntry(0, siteId, 1, NO_LOSS, NOT_ENDED, false, 0, 0, null, null, NOT_REVOKED);
+    }
+
+    /** Returns this entry with the later of its revocation and {@code timeMs}. */
+    public SiteEntry withRevocation(long timeMs) {
+        return new SiteEntry(
+                revision,
+                siteId,
+                generation,
+                lostBeforeMs,
+                endedAtMs,
+                isRetired,
+                logId,
+                keptWatermark,
+                labels,
+                merge,
+                Math.max(revokedBeforeMs, timeMs));
+    }
 
     public boolean hasEnded() {
         return endedAtMs != NOT_ENDED;
@@ -45,6 +70,7 @@ public record SiteEntry(
         writer.writeUnsigned(keptWatermark);
         writer.writeNullable(labels, present -> Labels.writeLabels(writer, present));
         writer.writeNullable(merge, present -> present.write(writer));
+        writer.writeUnsigned(revokedBeforeMs);
     }
 
     static SiteEntry read(BitReader reader) {
@@ -58,6 +84,7 @@ public record SiteEntry(
                 reader.readLong(),
                 reader.readUnsigned(),
                 reader.readBoolean() ? Labels.readLabels(reader) : null,
-                reader.readBoolean() ? RegisteredMerge.read(reader) : null);
+                reader.readBoolean() ? RegisteredMerge.read(reader) : null,
+                reader.readUnsigned());
     }
 }

@@ -109,6 +109,7 @@ class GoldenFormatTest {
         updates.add(new Command.ConfirmProcess("s1", 2, STREAM.incarnationId(), 3));
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
+                new Command.Revoke("s1", 1_750_000_000_000L, true),
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), List.of(5), updates),
                 new Initialize(77, 32, List.of("s1")),
                 new PutRanking("errors", DEFINITION, new OmittedSettings(true, false, false, true, false)),
@@ -135,7 +136,8 @@ class GoldenFormatTest {
                         MERGED_LOG.logId(),
                         MERGED_LOG.watermark(),
                         LABELS,
-                        new RegisteredMerge(11, LABELS, MERGED_LOG))));
+                        new RegisteredMerge(11, LABELS, MERGED_LOG),
+                        1_750_000_000_000L)));
     }
 
     private static SiteStatus createStatus() {

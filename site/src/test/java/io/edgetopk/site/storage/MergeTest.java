@@ -304,7 +304,17 @@ final class MergeTest {
         LogSummary log = createFirstStep(source).decodeSource().log();
         var merge = new RegisteredMerge(receiverLogId, Labels.NONE, log);
         var entry = new SiteEntry(
-                1, "source", 1, SiteEntry.NO_LOSS, START_MS, false, log.logId(), log.watermark(), Labels.NONE, merge);
+                1,
+                "source",
+                1,
+                SiteEntry.NO_LOSS,
+                START_MS,
+                false,
+                log.logId(),
+                log.watermark(),
+                Labels.NONE,
+                merge,
+                SiteEntry.NOT_REVOKED);
         RankingCatalog catalog = site.store.getRegistration().orElseThrow().catalog();
         site.store.saveRegistrationAndSync(new Registration(1, 1, false, 1, catalog.withSites(List.of(entry))));
     }

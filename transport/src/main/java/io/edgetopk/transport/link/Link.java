@@ -2,6 +2,7 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.PeerCertificate;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Errors;
@@ -29,7 +30,7 @@ public final class Link {
     private final long id = LAST_ID.incrementAndGet();
     private final Channel channel;
     private final WritePacer pacer;
-    private final NodeIdentity peer;
+    private final PeerCertificate peerCertificate;
     private final boolean isPeerOfOldRelease;
     private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
@@ -40,10 +41,15 @@ public final class Link {
     private volatile boolean hasTimedOut;
     private volatile boolean wasDropped;
 
-    Link(Channel channel, WritePacer pacer, NodeIdentity peer, boolean isPeerOfOldRelease, LinkCounters counters) {
+    Link(
+            Channel channel,
+            WritePacer pacer,
+            PeerCertificate peerCertificate,
+            boolean isPeerOfOldRelease,
+            LinkCounters counters) {
         this.channel = channel;
         this.pacer = pacer;
-        this.peer = peer;
+        this.peerCertificate = peerCertificate;
         this.isPeerOfOldRelease = isPeerOfOldRelease;
         remoteAddress = (InetSocketAddress) channel.remoteAddress();
         this.counters = counters;
@@ -56,7 +62,11 @@ public final class Link {
 
     /** Returns the role and id in the peer's verified certificate. */
     public NodeIdentity getPeer() {
-        return peer;
+        return peerCertificate.identity();
+    }
+
+    public PeerCertificate getPeerCertificate() {
+        return peerCertificate;
     }
 
     /** Returns true if the peer is a site or a coordinator of release 0.4 or older. */
@@ -224,6 +234,6 @@ public final class Link {
 
     @Override
     public String toString() {
-        return "link " + id + " (" + peer + ")";
+        return "link " + id + " (" + getPeer() + ")";
     }
 }

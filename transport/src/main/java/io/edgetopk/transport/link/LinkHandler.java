@@ -2,6 +2,7 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.PeerCertificate;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -13,7 +14,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
@@ -109,8 +109,9 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
                 exceptionCaught(context, handshake.cause());
                 return;
             }
-            var certificate = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-            NodeIdentity peer = NodeIdentity.fromCertificate(certificate);
+            var certificate =
+                    PeerCertificate.fromChain(tls.engine().getSession().getPeerCertificates());
+            NodeIdentity peer = certificate.identity();
             boolean isOldRelease = NodeCredentials.OLD_DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
             boolean hasDatagrams =
                     isOldRelease || NodeCredentials.DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
@@ -122,7 +123,7 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
                                         + " does not speak the link protocol there, so it may be its Raft or HTTPS port, or run release 0.1"));
                 return;
             }
-            var opened = new Link(context.channel(), pacer, peer, isOldRelease, counters);
+            var opened = new Link(context.channel(), pacer, certificate, isOldRelease, counters);
             if (hasDatagrams) {
                 datagramPath = pathFactory.createPath(
                         opened, frame -> deliverFrame(opened, frame), () -> listener.handleSuspected(opened));

@@ -78,7 +78,7 @@ public final class LinkServer {
             Supplier<Optional<InetSocketAddress>> relayTarget)
             throws IOException {
         this.loops = loops;
-        this.tlsContext = credentials.createServerContext(clientRole);
+        this.tlsContext = credentials.createServerContext(clientRole, listener::isRevoked);
         this.counters = counters;
         this.listener = listener;
         this.relayTarget = relayTarget;

@@ -93,6 +93,7 @@ public final class CertificateAuthority {
                             new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate.getPublicKey()))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(IssueTimes.createExtension(Instant.now()))
                     .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
             createDirectory(tlsDirectory);
             PemFiles.writeCertificate(tlsDirectory.resolve(NodeCredentials.AUTHORITY_FILE), certificate.getEncoded());

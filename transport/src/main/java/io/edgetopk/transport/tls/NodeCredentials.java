@@ -13,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
@@ -99,15 +100,16 @@ public final class NodeCredentials {
 
     /** Returns a trust manager that accepts only this cluster's nodes with {@code peerRole}, under any host name. */
     public TrustManager createTrustManager(NodeRole peerRole) {
-        return new RoleTrustManager(chainValidator, peerRole);
+        return new RoleTrustManager(chainValidator, peerRole, certificate -> false);
     }
 
-    public SslContext createServerContext(NodeRole clientRole) throws SSLException {
+    public SslContext createServerContext(NodeRole clientRole, Predicate<PeerCertificate> isRevoked)
+            throws SSLException {
         return SslContextBuilder.forServer(key.privateKey(), key.chain())
                 .protocols(PROTOCOL)
                 .applicationProtocolConfig(createAlpn(identity.role()))
                 .clientAuth(ClientAuth.REQUIRE)
-                .trustManager(createTrustManager(clientRole))
+                .trustManager(new RoleTrustManager(chainValidator, clientRole, isRevoked))
                 .build();
     }
 

@@ -413,7 +413,8 @@ class LinkTest {
     @Test
     void onlyAHostThatHasHadALinkGetsThatReplyAfterTheRestartPeriod() throws Exception {
         var datagrams = new DatagramServer(serverCounters, Duration.ZERO);
-        SslContext tls = issueCredentials("ca", NodeRole.COORDINATOR, "c1").createServerContext(NodeRole.SITE);
+        SslContext tls = issueCredentials("ca", NodeRole.COORDINATOR, "c1")
+                .createServerContext(NodeRole.SITE, certificate -> false);
         Listener server = loops.listen(ANY_PORT, channel -> {
             var unused = LinkHandler.install(
                     channel, tls.newHandler(channel.alloc()), serverCounters, serverEvents, datagrams);

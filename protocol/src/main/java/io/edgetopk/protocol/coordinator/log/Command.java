@@ -38,6 +38,9 @@ public sealed interface Command {
     /** Lets the site start with any log. Unless {@code discardsReports}, what its last log has certified stays counted. */
     record Reset(String siteId, boolean discardsReports) implements Command {}
 
+    /** Refuses the site's TLS certificates that were issued before {@code issuedBeforeMs}. With {@code discardsReports} it is also a {@link Reset}. */
+    record Revoke(String siteId, long issuedBeforeMs, boolean discardsReports) implements Command {}
+
     /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace.  */
     record PutRanking(String name, RankingDefinition definition, OmittedSettings omitted) implements Command {}
 

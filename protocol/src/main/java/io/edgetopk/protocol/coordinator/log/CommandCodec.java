@@ -45,7 +45,8 @@ public final class CommandCodec {
         DELETE_RANKING,
         UPDATE_PERIODS,
         CONDITIONAL,
-        UPDATE_QUERIES
+        UPDATE_QUERIES,
+        REVOKE
     }
 
     private enum UpdateType {
@@ -84,6 +85,11 @@ public final class CommandCodec {
             writer.writeEnum(CommandType.RESET);
             writer.writeString(reset.siteId());
             writer.writeBoolean(reset.discardsReports());
+        } else if (command instanceof Command.Revoke revoke) {
+            writer.writeEnum(CommandType.REVOKE);
+            writer.writeString(revoke.siteId());
+            writer.writeUnsigned(revoke.issuedBeforeMs());
+            writer.writeBoolean(revoke.discardsReports());
         } else if (command instanceof PutRanking put) {
             writer.writeEnum(CommandType.PUT_RANKING);
             writer.writeString(put.name());
@@ -130,6 +136,7 @@ public final class CommandCodec {
             case CONDITIONAL -> new Command.Conditional(Precondition.read(reader), decode(reader.readBytes()));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString(), reader.readBoolean());
+            case REVOKE -> new Command.Revoke(reader.readString(), reader.readUnsigned(), reader.readBoolean());
             case PUT_RANKING ->
                 new PutRanking(reader.readString(), RankingDefinition.read(reader), OmittedSettings.read(reader));
             case DELETE_RANKING -> new DeleteRanking(reader.readString());

@@ -7,12 +7,17 @@ import io.edgetopk.protocol.ranking.SiteEntry;
 import java.util.List;
 import java.util.Objects;
 
-/** Repeats the resets, retirements and merges that a rebuilt or restored cluster has lost, from the catalogs that sites have saved. */
+/** Repeats the resets, retirements, merges and revocations that a rebuilt or restored cluster has lost, from the catalogs that sites have saved. */
 record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites) {
     /** Takes the entries of {@code saved} that are newer than the cluster's. */
     void adoptEntries(RankingCatalog saved) {
-        List<SiteEntry> adopted = saved.findSitesNewerThan(rankings.catalog);
-        rankings.catalog = rankings.catalog.withSites(adopted);
+        RankingCatalog known = rankings.catalog;
+        List<SiteEntry> adopted = saved.sites().values().stream()
+                .filter(known::isOutdatedBy)
+                .map(entry -> entry.withRevocation(known.getRevokedBeforeMs(entry.siteId())))
+                .toList();
+        rankings.catalog = known.withSites(adopted);
+        new SiteRevocations(rankings, sites).adoptRevocations(saved);
         adopted.forEach(this::restoreLogReplacement); // First, because another entry can name the released log.
         adopted.forEach(this::restoreSite);
     }

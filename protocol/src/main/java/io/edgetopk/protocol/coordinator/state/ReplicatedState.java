@@ -51,6 +51,8 @@ public final class ReplicatedState {
      */
     public record Result(@Nullable String error, Map<String, String> rejectedSites, Set<String> outdatedSites) {}
 
+    private static final String NOT_INITIALIZED = "the cluster is not initialized: run 'edgetopk init'";
+
     /** No window moves more often. */
     private static final long MIN_STEP_MS = 1000;
 
@@ -375,6 +377,8 @@ public final class ReplicatedState {
                 || command instanceof Command.UpdateQueries
                 || command instanceof UpdatePeriods) {
             return applyCatalogChange(command, stamp.epochMs());
+        } else if (command instanceof Command.Revoke revoke) {
+            return clusterId == 0 ? NOT_INITIALIZED : new SiteRevocations(rankings, sites).revoke(revoke);
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
         SiteRecord site = sites.find(siteId);
@@ -386,7 +390,7 @@ public final class ReplicatedState {
 
     private @Nullable String applyCatalogChange(Command command, long createdAtMs) {
         if (clusterId == 0) {
-            return "the cluster is not initialized: run 'edgetopk init'";
+            return NOT_INITIALIZED;
         } else if (rollbackCheck.isWithholding()) {
             return rollbackCheck.describeWait();
         } else if (!sites.getAwaitedIds().isEmpty()) {

@@ -79,6 +79,8 @@ public final class Revisions {
             return Optional.of(RANKING_PREFIX + delete.name());
         } else if (command instanceof Command.Retire retire) {
             return Optional.of(SITE_PREFIX + retire.siteId());
+        } else if (command instanceof Command.Revoke revoke) {
+            return Optional.of(SITE_PREFIX + revoke.siteId());
         }
         return command instanceof Command.Reset reset ? Optional.of(SITE_PREFIX + reset.siteId()) : Optional.empty();
     }

@@ -135,7 +135,7 @@ public final class SiteRecord {
     }
 
     /** Omits what a site that can report tells a rebuilt cluster by itself, and a retirement that a receiver's reports repeat. */
-    SiteEntry toEntry(int revision) {
+    SiteEntry toEntry(int revision, long revokedBeforeMs) {
         boolean hasEnded = endedAtMs != SiteEntry.NOT_ENDED;
         return new SiteEntry(
                 revision,
@@ -147,7 +147,8 @@ public final class SiteRecord {
                 hasEnded ? logId : 0,
                 merge != null ? merge.log().watermark() : hasEnded ? certifiedWatermark : 0,
                 hasEnded ? status.labels() : null,
-                merge);
+                merge,
+                revokedBeforeMs);
     }
 
     /** Throws {@link IllegalStateException} if the fields contradict the lifecycle. */

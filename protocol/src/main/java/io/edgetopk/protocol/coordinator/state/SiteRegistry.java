@@ -392,10 +392,12 @@ public final class SiteRegistry {
             site.checkInvariants();
             SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();
-            SiteEntry entry = site.toEntry(revision);
+            long revokedBeforeMs = rankings.catalog.getRevokedBeforeMs(site.id);
+            SiteEntry entry = site.toEntry(revision, revokedBeforeMs);
             boolean isChanged = saved == null ? entry.hasEnded() || entry.generation() > 1 : !entry.equals(saved);
             if (isChanged && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
-                changed.add(site.toEntry(Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra))));
+                changed.add(site.toEntry(
+                        Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)), revokedBeforeMs));
             }
         }
         rankings.catalog = rankings.catalog.withSites(changed);
