@@ -138,6 +138,19 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.instance }} expires in less than 30 days.
 
+      - alert: EdgetopkSiteCertificateExpiring
+        expr: min by (site) (edgetopk_site_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of site {{ $labels.site }} expires in less than 30 days.
+
+      - alert: EdgetopkReloadFailed
+        expr: edgetopk_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps its earlier files for {{ $labels.files }}, because the present ones are invalid."
+
   - name: edgetopk-ingest
     rules:
       - alert: EdgetopkSiteRefusingEvents

@@ -293,3 +293,18 @@ tests:
         eval_time: 53h
         exp_samples:
           - {labels: '{alertname="EdgetopkDiskFullInTwoDays", instance="growing"}', value: 1}
+
+  - name: a site's certificate alerts once for all replicas, and an invalid file after a minute
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_site_certificate_expiry_timestamp_seconds{instance="c1", site="s1"}', values: 2000000x5}
+      - {series: 'edgetopk_site_certificate_expiry_timestamp_seconds{instance="c2", site="s1"}', values: 2000000x5}
+      - {series: 'edgetopk_site_certificate_expiry_timestamp_seconds{instance="c1", site="s2"}', values: 3000000x5}
+      - {series: 'edgetopk_reload_failed{instance="c1", files="node"}', values: 1x5}
+      - {series: 'edgetopk_reload_failed{instance="c2", files="node"}', values: 0 0 0 0 0 1}
+    promql_expr_test:
+      - expr: count by (alertname, instance, site) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkSiteCertificateExpiring", site="s1"}', value: 1}
+          - {labels: '{alertname="EdgetopkReloadFailed", instance="c1"}', value: 1}

@@ -38,18 +38,18 @@ final class HttpAccessOptions {
      * Returns the settings of a server at {@code address}.
      *
      * @param defaultHttps applies without {@code --https-cert}
-     * @param otherTokens those of the scopes other than {@link AccessScope#READ}
+     * @param otherTokenFiles for each scope of the server other than {@link AccessScope#READ}, its file if it has one
      */
     HttpSettings createSettings(
-            String address, Optional<HttpsFiles> defaultHttps, Map<AccessScope, List<String>> otherTokens)
+            String address, Optional<HttpsFiles> defaultHttps, Map<AccessScope, Optional<Path>> otherTokenFiles)
             throws IOException {
-        Map<AccessScope, List<String>> tokens = new EnumMap<>(AccessScope.class);
-        tokens.putAll(otherTokens);
-        tokens.put(AccessScope.READ, readTokens(AccessScope.READ, readTokenFile));
+        Map<AccessScope, Optional<Path>> files = new EnumMap<>(AccessScope.class);
+        files.putAll(otherTokenFiles);
+        files.put(AccessScope.READ, Optional.ofNullable(readTokenFile));
         return new HttpSettings(
                 Addresses.parse(address),
                 getHttpsFiles().or(() -> defaultHttps),
-                new AccessTokens(tokens),
+                loadTokens(files),
                 allowsInsecure,
                 HttpLimits.DEFAULT);
     }
@@ -64,16 +64,34 @@ final class HttpAccessOptions {
         return Optional.empty();
     }
 
-    static List<String> readTokens(AccessScope scope, @Nullable Path file) throws IOException {
-        String variable = "EDGETOPK_" + scope.name() + "_TOKEN";
-        String text = file != null ? TextFiles.readText(file) : System.getenv(variable);
-        if (text == null) {
-            return List.of();
+    /** A scope without a file takes its tokens from its environment variable. */
+    private static AccessTokens loadTokens(Map<AccessScope, Optional<Path>> files) throws IOException {
+        Map<AccessScope, List<String>> constantTokens = new EnumMap<>(AccessScope.class);
+        files.forEach((scope, file) -> {
+            String variable = "EDGETOPK_" + scope.name() + "_TOKEN";
+            String text = System.getenv(variable);
+            if (file.isEmpty() && text != null) {
+                constantTokens.put(scope, parseTokens(scope, variable, text));
+            }
+        });
+        var tokens = new AccessTokens(constantTokens);
+        for (Map.Entry<AccessScope, Optional<Path>> entry : files.entrySet()) {
+            if (entry.getValue().isPresent()) {
+                Path file = entry.getValue().get();
+                tokens = tokens.withFile(
+                        entry.getKey(),
+                        file,
+                        () -> parseTokens(entry.getKey(), file.toString(), TextFiles.readText(file)));
+            }
         }
+        return tokens;
+    }
+
+    private static List<String> parseTokens(AccessScope scope, String source, String text) {
         List<String> tokens =
                 text.lines().map(String::strip).filter(line -> !line.isEmpty()).toList();
         if (tokens.isEmpty()) {
-            throw new IllegalArgumentException((file != null ? file : variable) + " contains no " + scope + " token");
+            throw new IllegalArgumentException(source + " contains no " + scope + " token");
         }
         return tokens;
     }

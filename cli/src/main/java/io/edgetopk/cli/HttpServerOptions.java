@@ -5,10 +5,8 @@ import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpSettings;
 import io.edgetopk.transport.http.HttpSettings.HttpsFiles;
 import io.edgetopk.transport.tls.CertificateAuthority;
-import io.edgetopk.transport.tls.NodeCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +56,14 @@ final class HttpServerOptions {
     }
 
     HttpSettings createSettings(Path tlsDirectory) throws IOException {
-        var nodeFiles = new HttpsFiles(
-                tlsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE), tlsDirectory.resolve(NodeCredentials.KEY_FILE));
-        Map<AccessScope, List<String>> tokens = Map.of(
-                AccessScope.INGEST, HttpAccessOptions.readTokens(AccessScope.INGEST, ingestTokenFile),
-                AccessScope.QUERY, HttpAccessOptions.readTokens(AccessScope.QUERY, queryTokenFile),
-                AccessScope.ADMIN, HttpAccessOptions.readTokens(AccessScope.ADMIN, adminTokenFile));
-        return access.createSettings(listenAddress, usesHttps ? Optional.of(nodeFiles) : Optional.empty(), tokens)
+        Map<AccessScope, Optional<Path>> tokenFiles = Map.of(
+                AccessScope.INGEST, Optional.ofNullable(ingestTokenFile),
+                AccessScope.QUERY, Optional.ofNullable(queryTokenFile),
+                AccessScope.ADMIN, Optional.ofNullable(adminTokenFile));
+        return access.createSettings(
+                        listenAddress,
+                        usesHttps ? Optional.of(HttpsFiles.ofNode(tlsDirectory)) : Optional.empty(),
+                        tokenFiles)
                 .withLimits(HttpLimits.DEFAULT.withMaxConnections(maxConnections))
                 .withHostNames(CertificateAuthority.readHosts(tlsDirectory));
     }

@@ -39,6 +39,7 @@ import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.Reloadable;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
@@ -89,6 +90,7 @@ public final class CoordinatorServer implements Closeable {
     private final PeriodDriver periodDriver;
     private final QueryMaintenance queryMaintenance;
     private final SitePortMonitor sitePortMonitor;
+    private final Reloadable.Polling reloading;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
     final EventLoops linkLoops;
@@ -124,6 +126,7 @@ public final class CoordinatorServer implements Closeable {
                 this::collectPeriodReports);
         queryMaintenance = new QueryMaintenance(replica, driver);
         sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
+        reloading = credentials.startReloading();
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
     }
@@ -152,6 +155,7 @@ public final class CoordinatorServer implements Closeable {
 
     @Override
     public void close() throws IOException {
+        reloading.close();
         sitePortMonitor.close();
         httpLoops.close();
         linkLoops.close();
@@ -222,6 +226,15 @@ public final class CoordinatorServer implements Closeable {
                 driver::getLateCounts);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
         credentials.registerMetrics(metrics);
+        metrics.addGauge(
+                "edgetopk_site_certificate_expiry_timestamp_seconds",
+                "When the certificate of a site's link to this replica expires.",
+                "site",
+                () -> driver.listCertificates()
+                        .collect(Collectors.toMap(
+                                certificate -> certificate.identity().id(),
+                                certificate -> certificate.expiryTime().getEpochSecond(),
+                                Math::min)));
     }
 
     private JsonNode createDetails() {

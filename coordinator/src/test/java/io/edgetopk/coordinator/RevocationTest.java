@@ -42,6 +42,7 @@ class RevocationTest {
             }
             assertThat(cluster.sendGet("c1", "/v1/topk").body()).doesNotContain("invented");
 
+            revoked.close();
             cluster.connectSite("s2").addEvents("new", 7);
             cluster.awaitAnswer("c1", "/v1/topk", answer -> listKeys(answer).equals(List.of("new", "honest")));
         }

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
 import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.EventLoops;
+import io.edgetopk.transport.Reloadable;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkClient;
 import io.edgetopk.transport.link.LinkCounters;
@@ -35,10 +36,12 @@ public final class TestSite implements LinkListener, SiteLog, AutoCloseable {
     private final LinkClient client;
     private final long logId;
     private final SiteProtocol protocol;
+    private final Reloadable.Polling reloading;
     private volatile Registration registration;
 
     public TestSite(NodeCredentials credentials) throws IOException {
         logId = credentials.getIdentity().id().hashCode();
+        reloading = credentials.startReloading();
         client = new LinkClient(loops, credentials, NodeRole.COORDINATOR, new LinkCounters());
         protocol = new SiteProtocol(
                 new SiteSettings(
@@ -114,6 +117,7 @@ public final class TestSite implements LinkListener, SiteLog, AutoCloseable {
 
     @Override
     public void close() {
+        reloading.close();
         loops.close();
     }
 

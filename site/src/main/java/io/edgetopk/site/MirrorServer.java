@@ -65,7 +65,8 @@ public final class MirrorServer {
         credentials.registerMetrics(metrics);
         DiskSpaceGate.registerMetrics(metrics, settings.dataDirectory());
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
-        try (Disk disk = FileDisk.open(settings.dataDirectory());
+        try (var unusedReloading = credentials.startReloading();
+                Disk disk = FileDisk.open(settings.dataDirectory());
                 var loop = new EventLoops("link", 1);
                 ReplicaDirectory replica = ReplicaDirectory.open(siteId, disk, STORE_SETTINGS, storeThreads);
                 var protocol = new MirrorProtocol(replica, new SecureRandom())) {

@@ -85,7 +85,8 @@ public final class SiteServer {
         credentials.registerMetrics(metrics);
         DiskSpaceGate.registerMetrics(metrics, settings.dataDirectory());
         ExecutorService storeThreads = Executors.newCachedThreadPool(task -> new Thread(task, "store"));
-        try (Disk disk = FileDisk.open(settings.dataDirectory());
+        try (var unusedReloading = credentials.startReloading();
+                Disk disk = FileDisk.open(settings.dataDirectory());
                 var replica = new ReplicaDirectory(siteId, disk, settings.store(), storeThreads);
                 var httpLoops = new EventLoops("http", settings.httpThreadCount());
                 var linkLoop = new EventLoops("link", 1)) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A listening socket and the connections that it has accepted. */
 public final class Listener implements AutoCloseable {
     private final ChannelGroup channels;
+    private @Nullable Channel serverChannel;
     private @Nullable InetSocketAddress address;
 
     Listener(EventExecutor executor) {
@@ -19,8 +20,14 @@ public final class Listener implements AutoCloseable {
     }
 
     void setServerChannel(Channel channel) {
+        serverChannel = channel;
         address = (InetSocketAddress) channel.localAddress();
         channels.add(channel);
+    }
+
+    /** Runs {@code listener} on an I/O thread when the listening socket closes, as it also does with its event loops. */
+    public void addCloseListener(Runnable listener) {
+        requireNonNull(serverChannel).closeFuture().addListener(closed -> listener.run());
     }
 
     /** Closes {@code channel} with this listener. */

@@ -22,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The metrics of one server. Values are read from callbacks at scrape time, on an I/O thread, so callbacks must be
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
  */
 public final class Metrics {
     private final List<Supplier<MetricSnapshot>> collectors = new CopyOnWriteArrayList<>();
-    private final Map<String, Map<String, Number>> constantGauges = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, DoubleSupplier>> seriesByGauge = new ConcurrentHashMap<>();
 
     /** A thread-safe histogram with fixed buckets. */
     public interface Histogram {
@@ -66,12 +67,19 @@ public final class Metrics {
         addGaugeFamily(name, help, () -> toLabeledValues(values.get(), key -> Labels.of(labels, key)));
     }
 
-    /** Adds one series with a fixed value to a gauge, which other callers may extend with other label values. */
-    public void addConstantGauge(String name, String help, String label, String labelValue, long value) {
-        constantGauges
+    /** Adds one series to a gauge, which other callers may extend with other label values. */
+    public void addGaugeSeries(String name, String help, String label, String labelValue, DoubleSupplier value) {
+        seriesByGauge
                 .computeIfAbsent(name, key -> {
-                    Map<String, Number> series = new ConcurrentHashMap<>();
-                    addGauge(name, help, label, () -> series);
+                    Map<String, DoubleSupplier> series = new ConcurrentHashMap<>();
+                    addGauge(
+                            name,
+                            help,
+                            label,
+                            () -> series.entrySet().stream()
+                                    .collect(Collectors.toMap(
+                                            Map.Entry::getKey,
+                                            entry -> entry.getValue().getAsDouble())));
                     return series;
                 })
                 .put(labelValue, value);

@@ -1,66 +1,90 @@
 package io.edgetopk.transport.http;
 
+import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.Reloadable;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.security.NoSuchAlgorithmException;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The bearer tokens of a server. With none, every request is allowed; with any, every non-public route needs one. */
+/**
+ * The bearer tokens that a server is configured with. With none, every request is allowed; with any, every non-public route needs one.
+ * It keeps only their hashes, so the time of a lookup reveals nothing about a token.
+ */
 public final class AccessTokens {
     public static final AccessTokens NONE = new AccessTokens(Map.of());
 
     private static final int MIN_LENGTH = 16;
-    private static final String SCHEME = "Bearer ";
 
-    private final List<Token> tokens = new ArrayList<>();
-
-    @SuppressWarnings("ArrayRecordComponent") // Compared only with MessageDigest.isEqual.
-    private record Token(AccessScope scope, byte[] secret) {}
+    /** No set is ever empty, so a reload cannot leave a server without tokens. */
+    private final Map<AccessScope, Reloadable<Set<String>>> hashesByScope = new EnumMap<>(AccessScope.class);
 
     /** Accepts several tokens a scope, so that they can be rotated. */
     public AccessTokens(Map<AccessScope, List<String>> secrets) {
         secrets.forEach((scope, values) -> {
-            for (String value : values) {
-                if (value.length() < MIN_LENGTH || !Pattern.matches("[!-~]+", value)) {
-                    throw new IllegalArgumentException("the " + scope + " token must be at least " + MIN_LENGTH
-                            + " printable ASCII characters without spaces");
-                }
-                tokens.add(new Token(scope, value.getBytes(StandardCharsets.UTF_8)));
+            if (!values.isEmpty()) {
+                hashesByScope.put(scope, Reloadable.ofConstant(hashTokens(scope, values)));
             }
         });
     }
 
-    public boolean isEmpty() {
-        return tokens.isEmpty();
+    /** Returns these tokens, with those of {@code scope} from {@code file}. {@code reader} returns at least one, or throws. */
+    public AccessTokens withFile(AccessScope scope, Path file, Reloadable.Loader<List<String>> reader)
+            throws IOException {
+        var result = new AccessTokens(Map.of());
+        result.hashesByScope.putAll(hashesByScope);
+        result.hashesByScope.put(scope, new Reloadable<>(List.of(file), () -> hashTokens(scope, reader.load())));
+        return result;
     }
 
-    /** Throws 401 for a missing or unknown token and 403 for a token of another scope. */
-    void checkAccess(AccessScope required, @Nullable String authorization) {
-        if (required == AccessScope.PUBLIC || tokens.isEmpty()) {
-            return;
+    /** Returns the SHA-256 of {@code token}, in hexadecimal. */
+    public static String hashToken(String token) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JVM has SHA-256", e);
         }
-        boolean isKnown = false;
-        if (authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            byte[] presented = authorization.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8);
-            for (Token token : tokens) {
-                if (MessageDigest.isEqual(presented, token.secret())) {
-                    if (token.scope().grantsScope(required)) {
-                        return;
-                    }
-                    isKnown = true;
-                }
+    }
+
+    public boolean isEmpty() {
+        return hashesByScope.isEmpty();
+    }
+
+    /** Returns the scopes of the token with {@code hash}, which are none if it is unknown. */
+    Set<AccessScope> findScopes(String hash) {
+        Set<AccessScope> scopes = EnumSet.noneOf(AccessScope.class);
+        hashesByScope.forEach((scope, hashes) -> {
+            if (hashes.get().contains(hash)) {
+                scopes.add(scope);
             }
+        });
+        return scopes;
+    }
+
+    Stream<Reloadable<?>> listSources() {
+        return hashesByScope.values().stream().map(source -> source);
+    }
+
+    void registerMetrics(Metrics metrics) {
+        hashesByScope.forEach((scope, hashes) -> hashes.registerMetrics(metrics, scope + "_tokens"));
+    }
+
+    private static Set<String> hashTokens(AccessScope scope, List<String> tokens) {
+        if (tokens.stream().anyMatch(token -> token.length() < MIN_LENGTH || !Pattern.matches("[!-~]+", token))) {
+            throw new IllegalArgumentException("the " + scope + " token must be at least " + MIN_LENGTH
+                    + " printable ASCII characters without spaces");
         }
-        if (isKnown) {
-            throw new HttpException(403, "forbidden", "the token does not have scope=" + required);
-        }
-        String cause = authorization == null ? "the request has no token" : "the token is not known";
-        throw new HttpException(
-                401,
-                "unauthorized",
-                cause + ": send 'Authorization: Bearer <token>' (--token-file) with a token of scope=" + required);
+        return tokens.stream().map(AccessTokens::hashToken).collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -65,6 +65,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean keepsAlive;
         Router.@Nullable Match route;
 
+        @Nullable
+        Caller caller;
+
         /** Null once the request is answered. */
         @Nullable
         RequestBody body;
@@ -257,9 +260,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .findRoute(
                         head.method().name(), target.path(), target.parameters().keySet());
         server.getBrowserPolicy().checkRequest(head, current.route.scope());
-        server.getSettings()
-                .tokens()
-                .checkAccess(current.route.scope(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        current.caller = new Caller(
+                server.getSettings().tokens(), current.route, head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        current.caller.checkAccess();
     }
 
     private void dispatchRequest(Exchange current) {
@@ -329,8 +332,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
             current.isStreaming = true;
-            streamConsumer.accept(
-                    new ServerEventStream(channel, server.getPendingWrites(channel), response.isGzip(), timeoutNanos));
+            streamConsumer.accept(new ServerEventStream(
+                    channel,
+                    server.getPendingWrites(channel),
+                    response.isGzip(),
+                    timeoutNanos,
+                    requireNonNull(current.caller)::hasAccess));
             return;
         }
         server.getPendingWrites(channel).addWrite(response.getBody(), written);

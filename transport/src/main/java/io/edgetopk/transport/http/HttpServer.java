@@ -4,16 +4,14 @@ import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.Reloadable;
 import io.edgetopk.transport.ThreadPools;
-import io.edgetopk.transport.tls.CertifiedKey;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -26,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 server, and the state that its connections share. */
@@ -46,7 +45,7 @@ public final class HttpServer {
 
     private final HttpSettings settings;
     private final Router router;
-    private final @Nullable SslContext tlsContext;
+    private final @Nullable Reloadable<HttpsCertificate> certificate;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicInteger pipelinedObjectCount = new AtomicInteger();
     private final BrowserPolicy browserPolicy;
@@ -66,12 +65,13 @@ public final class HttpServer {
         budget = new MemoryBudget(settings.limits().maxBufferedBytes());
         long loopLimitBytes = settings.limits().maxPendingBytes() / loops.size();
         loops.forEach(loop -> pendingWrites.put(loop, new PendingWrites(loopLimitBytes, writeTotals)));
-        tlsContext =
-                settings.https().isPresent() ? createTlsContext(settings.https().get(), metrics) : null;
+        certificate = settings.https().isPresent()
+                ? HttpsCertificate.load(settings.https().get(), metrics)
+                : null;
     }
 
     /**
-     * Starts a server and adds its {@code edgetopk_http_*} metrics to {@code metrics}.
+     * Starts a server and adds its {@code edgetopk_http_*} metrics to {@code metrics}. It follows the changes of its certificate and token files.
      *
      * @throws IOException if the address cannot be bound, or is not loopback and the settings lack HTTPS or tokens
      */
@@ -87,7 +87,10 @@ public final class HttpServer {
         }
         var server = new HttpServer(loops.listLoops(), settings, router, metrics);
         server.registerMetrics(metrics);
-        return loops.listen(settings.address(), server::acceptConnection);
+        Listener listener = loops.listen(settings.address(), server::acceptConnection);
+        Stream.concat(Stream.ofNullable(server.certificate), settings.tokens().listSources())
+                .forEach(source -> listener.addCloseListener(source.startPolling()::close));
+        return listener;
     }
 
     HttpSettings getSettings() {
@@ -136,8 +139,8 @@ public final class HttpServer {
             return;
         }
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (tlsContext != null) {
-            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+        if (certificate != null) {
+            channel.pipeline().addLast(certificate.get().context().newHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new ChunkedWriteHandler(), new LargeWriteSplitter());
         HttpDecoderConfig decoding = new HttpDecoderConfig()
@@ -150,6 +153,7 @@ public final class HttpServer {
     }
 
     private void registerMetrics(Metrics metrics) {
+        settings.tokens().registerMetrics(metrics);
         metrics.addGauge("edgetopk_http_connections", "Open HTTP connections.", connectionCount::get);
         metrics.addGauge("edgetopk_http_buffered_bytes", "Memory held by requests in progress.", budget::getUsedBytes);
         metrics.addGauge(
@@ -165,13 +169,5 @@ public final class HttpServer {
             responseCounts.forEach((status, count) -> counts.put(status.toString(), count));
             return counts;
         });
-    }
-
-    private static SslContext createTlsContext(HttpSettings.HttpsFiles files, Metrics metrics) throws IOException {
-        CertifiedKey key = CertifiedKey.load(files.certificateFile(), files.keyFile());
-        key.registerMetrics(metrics, "https");
-        return SslContextBuilder.forServer(key.privateKey(), key.chain())
-                .protocols("TLSv1.3", "TLSv1.2")
-                .build();
     }
 }

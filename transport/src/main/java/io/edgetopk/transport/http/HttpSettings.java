@@ -1,5 +1,6 @@
 package io.edgetopk.transport.http;
 
+import io.edgetopk.transport.tls.NodeCredentials;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,8 +29,23 @@ public record HttpSettings(
         this(address, https, tokens, allowsInsecure, limits, List.of());
     }
 
-    /** A PEM certificate chain and its private key. */
-    public record HttpsFiles(Path certificateFile, Path keyFile) {}
+    /**
+     * A PEM certificate chain and its private key.
+     *
+     * @param tlsDirectory present if they are the node's own, so that a change which the node refuses is refused for HTTPS too
+     */
+    public record HttpsFiles(Path certificateFile, Path keyFile, Optional<Path> tlsDirectory) {
+        public HttpsFiles(Path certificateFile, Path keyFile) {
+            this(certificateFile, keyFile, Optional.empty());
+        }
+
+        public static HttpsFiles ofNode(Path tlsDirectory) {
+            return new HttpsFiles(
+                    tlsDirectory.resolve(NodeCredentials.CERTIFICATE_FILE),
+                    tlsDirectory.resolve(NodeCredentials.KEY_FILE),
+                    Optional.of(tlsDirectory));
+        }
+    }
 
     /** Returns settings for plain HTTP without tokens, which a server accepts on a loopback address only. */
     public static HttpSettings createPlain(InetSocketAddress address) {

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,24 @@ public final class ServerEventStream {
     private final Channel channel;
     private final PendingWrites pendingWrites;
     private final long writeTimeoutNanos;
+    private final BooleanSupplier hasAccess;
     private final @Nullable GzipEventEncoder gzipEncoder;
     private @Nullable Supplier<Optional<ServerEvent>> waitingEvent;
     private boolean isWriting;
     private long writeStartNanos;
     private boolean isEnded;
 
-    /** @param writeTimeoutNanos a reader that takes longer to accept one event is disconnected */
-    ServerEventStream(Channel channel, PendingWrites pendingWrites, boolean usesGzip, long writeTimeoutNanos) {
+    /**
+     * @param writeTimeoutNanos a reader that takes longer to accept one event is disconnected
+     * @param hasAccess tested before each event and each second. The stream ends once it is false.
+     */
+    ServerEventStream(
+            Channel channel,
+            PendingWrites pendingWrites,
+            boolean usesGzip,
+            long writeTimeoutNanos,
+            BooleanSupplier hasAccess) {
+        this.hasAccess = hasAccess;
         this.channel = channel;
         this.pendingWrites = pendingWrites;
         this.writeTimeoutNanos = writeTimeoutNanos;
@@ -75,7 +86,8 @@ public final class ServerEventStream {
 
     private void handleTimer() {
         if (!isWriting) {
-            writeEvent(ServerEvent.HEARTBEAT);
+            waitingEvent = () -> Optional.of(ServerEvent.HEARTBEAT);
+            continueWriting();
         } else if (System.nanoTime() - writeStartNanos > writeTimeoutNanos) {
             channel.close();
         }
@@ -84,6 +96,10 @@ public final class ServerEventStream {
     private void continueWriting() {
         if (isWriting) {
             return;
+        }
+        if (waitingEvent != null && !hasAccess.getAsBoolean()) {
+            waitingEvent = null;
+            isEnded = true;
         }
         ServerEvent event = waitingEvent == null ? null : waitingEvent.get().orElse(null);
         waitingEvent = null;

@@ -39,7 +39,7 @@ public final class Link {
     private volatile @Nullable ConnectionTester tester;
     private volatile @Nullable Runnable replacer;
     private volatile boolean hasTimedOut;
-    private volatile boolean wasDropped;
+    private volatile @Nullable String replacementReason;
 
     Link(
             Channel channel,
@@ -186,14 +186,18 @@ public final class Link {
         close("the connection timed out");
     }
 
-    /** A link that reports in datagrams stays open while its replacement is being connected. */
     void handleSilentDrop() {
-        wasDropped = true;
+        requestReplacement(SILENT_DROP_REASON);
+    }
+
+    /** Call it on the I/O thread. A link that reports in datagrams stays open while its replacement is being connected. */
+    void requestReplacement(String reason) {
+        replacementReason = reason;
         Runnable currentReplacer = replacer;
         if (currentReplacer != null && usesDatagrams()) {
             currentReplacer.run();
         } else {
-            close(SILENT_DROP_REASON);
+            close(reason);
         }
     }
 
@@ -202,8 +206,10 @@ public final class Link {
         replacer = newReplacer;
     }
 
-    boolean wasDropped() {
-        return wasDropped;
+    /** Returns the reason of {@link #requestReplacement}, or null if it was not called. */
+    @Nullable
+    String getReplacementReason() {
+        return replacementReason;
     }
 
     /** Records that the peer still answered datagrams when the connection ended. */

@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
@@ -16,14 +15,14 @@ import java.util.concurrent.CompletableFuture;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the returned future or the listener.
 public final class LinkClient {
     private final EventLoops loops;
-    private final SslContext tlsContext;
+    private final LinkSecurity security;
     private final LinkCounters counters;
     private final AddressAnnouncer announcer;
 
     public LinkClient(EventLoops loops, NodeCredentials credentials, NodeRole serverRole, LinkCounters counters)
             throws IOException {
         this.loops = loops;
-        this.tlsContext = credentials.createClientContext(serverRole);
+        security = new LinkSecurity(credentials, () -> credentials.createClientContext(serverRole));
         this.counters = counters;
         announcer = new AddressAnnouncer(credentials.getIdentity().id());
     }
@@ -56,12 +55,17 @@ public final class LinkClient {
                 counters.bytesSent.add(Integer.BYTES);
                 channel.write(channel.alloc().buffer().writeInt(Relay.PREAMBLE));
             }
+            LinkSecurity.Context tlsContext = security.getContext();
             return LinkHandler.install(
-                    channel,
-                    tlsContext.newHandler(channel.alloc()),
-                    counters,
-                    listener,
-                    new DatagramClient(loops, announcer));
+                            channel,
+                            tlsContext.tls().newHandler(channel.alloc()),
+                            counters,
+                            listener,
+                            new DatagramClient(loops, announcer))
+                    .thenApply(link -> {
+                        security.addLink(link, tlsContext);
+                        return link;
+                    });
         });
         // Started on the loop, so that the pipeline is installed before the channel can deliver any event.
         loop.execute(() -> connectSocket(loop, address, connected));

@@ -11,7 +11,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -46,7 +45,7 @@ public final class LinkServer {
     private static final int FIRST_BYTES_TIMEOUT_SECONDS = 10;
 
     private final EventLoops loops;
-    private final SslContext tlsContext;
+    private final LinkSecurity security;
     private final LinkCounters counters;
     private final LinkListener listener;
     private final Supplier<Optional<InetSocketAddress>> relayTarget;
@@ -78,7 +77,8 @@ public final class LinkServer {
             Supplier<Optional<InetSocketAddress>> relayTarget)
             throws IOException {
         this.loops = loops;
-        this.tlsContext = credentials.createServerContext(clientRole, listener::isRevoked);
+        security =
+                new LinkSecurity(credentials, () -> credentials.createServerContext(clientRole, listener::isRevoked));
         this.counters = counters;
         this.listener = listener;
         this.relayTarget = relayTarget;
@@ -157,7 +157,8 @@ public final class LinkServer {
                 input.skipBytes(input.readableBytes());
             } else {
                 SocketAddress client = channel.remoteAddress();
-                SslHandler tls = tlsContext.newHandler(channel.alloc(), verifier);
+                LinkSecurity.Context tlsContext = security.getContext();
+                SslHandler tls = tlsContext.tls().newHandler(channel.alloc(), verifier);
                 tls.handshakeFuture().addListener(handshake -> {
                     if (handshake.isSuccess()) {
                         handshakeEndHandler.run();
@@ -166,6 +167,8 @@ public final class LinkServer {
                 LinkHandler.install(channel, tls, counters, listener, datagrams).whenComplete((link, failure) -> {
                     if (failure != null) {
                         LOG.warn("TLS handshake with {} failed: {}", client, LinkHandler.describeFailure(failure));
+                    } else {
+                        security.addLink(link, tlsContext);
                     }
                 });
             }

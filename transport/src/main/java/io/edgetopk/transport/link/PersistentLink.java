@@ -3,6 +3,7 @@ package io.edgetopk.transport.link;
 import io.edgetopk.transport.Addresses;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -42,7 +43,7 @@ public final class PersistentLink implements AutoCloseable {
     private final Function<LinkListener, CompletableFuture<Link>> connector;
     private @Nullable Link link;
 
-    /** A link whose connection was dropped silently. Its datagrams continue until the next one is open. */
+    /** A link whose connection was dropped silently, or has an earlier certificate. Its datagrams continue until the next one is open. */
     private @Nullable Link replacedLink;
 
     private String lastFailure = "";
@@ -112,7 +113,7 @@ public final class PersistentLink implements AutoCloseable {
 
     private void closeReplacedLink() {
         if (replacedLink != null) {
-            replacedLink.close(Link.SILENT_DROP_REASON);
+            replacedLink.close(Objects.requireNonNull(replacedLink.getReplacementReason()));
             replacedLink = null;
         }
     }
@@ -202,8 +203,8 @@ public final class PersistentLink implements AutoCloseable {
             link = null;
             boolean wasStable = System.nanoTime() - connectedNanos >= STABLE_LINK_NANOS;
             scheduleRetry(!wasStable, 0);
-            if (wasStable && closed.wasDropped()) {
-                advanceRetry(); // The peer has just answered a test connection.
+            if (wasStable && closed.getReplacementReason() != null) {
+                advanceRetry(); // The peer is known to be reachable.
             }
         }
     }

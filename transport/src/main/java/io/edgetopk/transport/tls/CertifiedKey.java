@@ -6,9 +6,11 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A certificate chain and the private key of its first certificate. */
 public record CertifiedKey(List<X509Certificate> chain, PrivateKey privateKey) {
@@ -31,13 +33,22 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey privateKey) {
     }
 
     /** {@code purpose} is the value of the label {@code certificate}. */
-    public void registerMetrics(Metrics metrics, String purpose) {
-        metrics.addConstantGauge(
+    public static void registerMetrics(Metrics metrics, String purpose, Supplier<CertifiedKey> currentKey) {
+        metrics.addGaugeSeries(
                 "edgetopk_certificate_expiry_timestamp_seconds",
                 "When a certificate of this node expires.",
                 "certificate",
                 purpose,
-                getExpiryTime().getEpochSecond());
+                () -> currentKey.get().getExpiryTime().getEpochSecond());
+    }
+
+    /** Throws if the certificate has expired or is not valid yet. {@code file} is its source. */
+    public void checkValidity(Path file) throws IOException {
+        try {
+            chain.get(0).checkValidity();
+        } catch (CertificateException e) {
+            throw new IOException(file + " is not valid now: " + e.getMessage(), e);
+        }
     }
 
     private static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {

@@ -1,25 +1,22 @@
 package io.edgetopk.transport.tls;
 
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.Reloadable;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
-import javax.net.ssl.X509TrustManager;
 
 /**
  * The contents of a node's TLS directory: the trusted authorities, the node's certificate and its key.
@@ -44,14 +41,11 @@ public final class NodeCredentials {
     private static final String PROTOCOL = "TLSv1.3";
 
     private final NodeIdentity identity;
-    private final CertifiedKey key;
-    private final X509TrustManager chainValidator;
+    private final Reloadable<TlsDirectory> contents;
 
-    private NodeCredentials(Path directory) throws IOException, GeneralSecurityException {
-        chainValidator = createChainValidator(PemFiles.readCertificates(directory.resolve(AUTHORITY_FILE)));
-        key = CertifiedKey.load(directory.resolve(CERTIFICATE_FILE), directory.resolve(KEY_FILE));
-        identity = NodeIdentity.fromCertificate(key.chain().get(0));
-        key.chain().get(0).checkValidity();
+    private NodeCredentials(NodeIdentity identity, Reloadable<TlsDirectory> contents) {
+        this.identity = identity;
+        this.contents = contents;
     }
 
     /**
@@ -60,60 +54,88 @@ public final class NodeCredentials {
      * @throws IOException if a file is missing or malformed, or the certificate is expired or not for {@code expected}
      */
     public static NodeCredentials load(Path directory, NodeIdentity expected) throws IOException {
+        List<Path> files = Stream.of(AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE)
+                .map(directory::resolve)
+                .toList();
+        return new NodeCredentials(
+                expected,
+                new Reloadable<>(
+                        files,
+                        () -> TlsDirectory.load(directory, expected),
+                        current -> TlsDirectory.reload(directory, expected)));
+    }
+
+    /** Returns the key in {@code directory}, or throws if the node that has {@code currentKey} would refuse to reload it. */
+    public static CertifiedKey loadRenewedKey(Path directory, CertifiedKey currentKey) throws IOException {
         try {
-            var credentials = new NodeCredentials(directory);
-            if (!credentials.identity.equals(expected)) {
-                throw new CertificateException("it was issued to " + credentials.identity);
-            }
-            return credentials;
-        } catch (GeneralSecurityException e) {
-            throw new IOException(
-                    directory.resolve(CERTIFICATE_FILE) + " is not valid for " + expected + ": " + e.getMessage(), e);
+            return TlsDirectory.reload(
+                            directory,
+                            NodeIdentity.fromCertificate(currentKey.chain().get(0)))
+                    .key();
+        } catch (CertificateException e) {
+            throw new IOException("the certificate in force is not a node's", e);
         }
+    }
+
+    /** Follows the changes of the directory until the result is closed. */
+    public Reloadable.Polling startReloading() {
+        return contents.startPolling();
+    }
+
+    /** {@code listener} runs after each change. A context that was created before it has the earlier certificate. */
+    public void addReloadListener(Runnable listener) {
+        contents.addListener(listener);
     }
 
     public NodeIdentity getIdentity() {
         return identity;
     }
 
+    public X509Certificate getCertificate() {
+        return getKey().chain().get(0);
+    }
+
+    public List<X509Certificate> getAuthorities() {
+        return contents.get().authorities();
+    }
+
     public Instant getExpiryTime() {
-        return key.getExpiryTime();
+        return getKey().getExpiryTime();
+    }
+
+    /** Returns true if {@code peer} is valid now, by the current authorities. */
+    public boolean trustsPeer(PeerCertificate peer) {
+        return contents.get().trustsChain(peer.chain());
     }
 
     public void registerMetrics(Metrics metrics) {
-        key.registerMetrics(metrics, "node");
+        CertifiedKey.registerMetrics(metrics, "node", this::getKey);
+        contents.registerMetrics(metrics, "node");
     }
 
-    /** Returns a key manager for TLS stacks other than this module's. */
+    /** Returns a key manager for TLS stacks other than this module's. It follows a reload. */
     public KeyManager createKeyManager() {
-        try {
-            char[] password = {};
-            KeyStore store = createEmptyKeyStore();
-            store.setKeyEntry("node", key.privateKey(), password, key.chain().toArray(X509Certificate[]::new));
-            KeyManagerFactory factory = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            factory.init(store, password);
-            return factory.getKeyManagers()[0];
-        } catch (GeneralSecurityException | IOException e) {
-            throw new IllegalStateException("cannot create a key manager for " + identity, e);
-        }
+        return new CurrentKeyManager(this::getKey);
     }
 
-    /** Returns a trust manager that accepts only this cluster's nodes with {@code peerRole}, under any host name. */
+    /** Returns a trust manager that accepts only this cluster's nodes with {@code peerRole}, under any host name. It follows a reload. */
     public TrustManager createTrustManager(NodeRole peerRole) {
-        return new RoleTrustManager(chainValidator, peerRole, certificate -> false);
+        return createTrustManager(peerRole, certificate -> false);
     }
 
     public SslContext createServerContext(NodeRole clientRole, Predicate<PeerCertificate> isRevoked)
             throws SSLException {
+        CertifiedKey key = getKey();
         return SslContextBuilder.forServer(key.privateKey(), key.chain())
                 .protocols(PROTOCOL)
                 .applicationProtocolConfig(createAlpn(identity.role()))
                 .clientAuth(ClientAuth.REQUIRE)
-                .trustManager(new RoleTrustManager(chainValidator, clientRole, isRevoked))
+                .trustManager(createTrustManager(clientRole, isRevoked))
                 .build();
     }
 
     public SslContext createClientContext(NodeRole serverRole) throws SSLException {
+        CertifiedKey key = getKey();
         return SslContextBuilder.forClient()
                 .protocols(PROTOCOL)
                 .applicationProtocolConfig(createAlpn(serverRole))
@@ -121,6 +143,14 @@ public final class NodeCredentials {
                 .trustManager(createTrustManager(serverRole))
                 .endpointIdentificationAlgorithm(null)
                 .build();
+    }
+
+    private CertifiedKey getKey() {
+        return contents.get().key();
+    }
+
+    private TrustManager createTrustManager(NodeRole peerRole, Predicate<PeerCertificate> isRevoked) {
+        return new RoleTrustManager(() -> contents.get().chainValidator(), peerRole, isRevoked);
     }
 
     private static ApplicationProtocolConfig createAlpn(NodeRole serverRole) {
@@ -131,22 +161,5 @@ public final class NodeCredentials {
                 serverRole == NodeRole.COORDINATOR
                         ? List.of(DATAGRAM_LINK_PROTOCOL, OLD_DATAGRAM_LINK_PROTOCOL)
                         : List.of(MIRROR_LINK_PROTOCOL));
-    }
-
-    private static X509TrustManager createChainValidator(List<X509Certificate> authorities)
-            throws GeneralSecurityException, IOException {
-        KeyStore store = createEmptyKeyStore();
-        for (X509Certificate authority : authorities) {
-            store.setCertificateEntry("authority" + store.size(), authority);
-        }
-        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-        factory.init(store);
-        return (X509TrustManager) factory.getTrustManagers()[0];
-    }
-
-    private static KeyStore createEmptyKeyStore() throws GeneralSecurityException, IOException {
-        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-        store.load(null, null);
-        return store;
     }
 }

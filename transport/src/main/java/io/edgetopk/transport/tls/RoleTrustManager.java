@@ -6,17 +6,19 @@ import java.security.cert.CertPathValidatorException.BasicReason;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
 /** Trusts a peer whose certificate chains to the authority and has the expected role, unless it is revoked. Host names are not checked. */
 final class RoleTrustManager extends X509ExtendedTrustManager {
-    private final X509TrustManager chainValidator;
+    private final Supplier<X509TrustManager> chainValidator;
     private final NodeRole expectedRole;
     private final Predicate<PeerCertificate> isRevoked;
 
-    RoleTrustManager(X509TrustManager chainValidator, NodeRole expectedRole, Predicate<PeerCertificate> isRevoked) {
+    RoleTrustManager(
+            Supplier<X509TrustManager> chainValidator, NodeRole expectedRole, Predicate<PeerCertificate> isRevoked) {
         this.isRevoked = isRevoked;
         this.chainValidator = chainValidator;
         this.expectedRole = expectedRole;
@@ -24,7 +26,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        chainValidator.checkClientTrusted(chain, authType);
+        chainValidator.get().checkClientTrusted(chain, authType);
         checkPeer(chain);
     }
 
@@ -42,7 +44,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
-        chainValidator.checkServerTrusted(chain, authType);
+        chainValidator.get().checkServerTrusted(chain, authType);
         checkPeer(chain);
     }
 
@@ -60,7 +62,7 @@ final class RoleTrustManager extends X509ExtendedTrustManager {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return chainValidator.getAcceptedIssuers();
+        return chainValidator.get().getAcceptedIssuers();
     }
 
     private void checkPeer(X509Certificate[] chain) throws CertificateException {

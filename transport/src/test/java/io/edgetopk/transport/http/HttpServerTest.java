@@ -23,6 +23,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -198,6 +200,46 @@ class HttpServerTest {
                         .isEqualTo(expected));
         assertThat(sendGet("/metrics").statusCode()).isEqualTo(401);
         assertThat(sendGet("/healthz").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void tokenThatLeavesItsFileIsRefusedAndItsStreamEnds(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("tokens"), "old-0123456789abcdef");
+        var tokens = AccessTokens.NONE.withFile(AccessScope.READ, file, () -> Files.readAllLines(file));
+        router.addRoute("GET", "/stream", AccessScope.READ, request -> Response.ofEventStream(stream -> {}));
+        startServer(new HttpSettings(PLAIN.address(), Optional.empty(), tokens, false, PLAIN.limits()));
+        Socket stream = openSocket("GET /stream HTTP/1.1\r\nAuthorization: Bearer old-0123456789abcdef\r\n\r\n");
+
+        Files.writeString(file, "short");
+        await().until(() ->
+                new String(metrics.scrape(), UTF_8).contains("edgetopk_reload_failed{files=\"read_tokens\"} 1"));
+        assertThat(getStatusCode("old-0123456789abcdef")).isEqualTo(200);
+        assertThat(getStatusCode("short")).isEqualTo(401);
+
+        Files.writeString(file, "new-0123456789abcdef");
+        await().until(() -> getStatusCode("new-0123456789abcdef") == 200);
+        assertThat(getStatusCode("old-0123456789abcdef")).isEqualTo(401);
+        assertThat(readAll(stream)).contains(" 200 ").endsWith("0\r\n\r\n");
+    }
+
+    @Test
+    void servesARenewedCertificateOfItsNodeButNotThatOfAnother(@TempDir Path directory) throws Exception {
+        var authority = CertificateAuthority.openOrCreate(directory);
+        var identity = new NodeIdentity(NodeRole.SITE, "s1");
+        Path tlsDirectory = directory.resolve("s1");
+        authority.issueCertificate(identity, tlsDirectory);
+        var first = NodeCredentials.load(tlsDirectory, identity);
+        var files = HttpSettings.HttpsFiles.ofNode(tlsDirectory);
+        startServer(new HttpSettings(PLAIN.address(), Optional.of(files), AccessTokens.NONE, false, PLAIN.limits()));
+
+        authority.issueCertificate(new NodeIdentity(NodeRole.SITE, "s2"), tlsDirectory);
+        await().until(() -> new String(metrics.scrape(), UTF_8).contains("edgetopk_reload_failed{files=\"https\"} 1"));
+        assertThat(fetchServerCertificate(first)).isEqualTo(first.getCertificate());
+
+        authority.issueCertificate(identity, tlsDirectory);
+        await().until(
+                        () -> fetchServerCertificate(first),
+                        NodeCredentials.load(tlsDirectory, identity).getCertificate()::equals);
     }
 
     @Test
@@ -519,6 +561,19 @@ class HttpServerTest {
     private void startHttpsServer(Path certificateFile, Path keyFile) throws IOException {
         var files = new HttpSettings.HttpsFiles(certificateFile, keyFile);
         startServer(new HttpSettings(PLAIN.address(), Optional.of(files), AccessTokens.NONE, false, PLAIN.limits()));
+    }
+
+    private Certificate fetchServerCertificate(NodeCredentials trusting) throws Exception {
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, new TrustManager[] {trusting.createTrustManager(NodeRole.SITE)}, null);
+        try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(address.getAddress(), address.getPort())) {
+            return socket.getSession().getPeerCertificates()[0];
+        }
+    }
+
+    private int getStatusCode(String token) {
+        return sendRequest(createRequest("/items/a").header("Authorization", "Bearer " + token))
+                .statusCode();
     }
 
     private void waitUntilBuffered(double byteCount) {
