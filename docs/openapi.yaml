@@ -839,6 +839,83 @@ paths:
         "503": {$ref: "#/components/responses/RetryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
 
+  /v1/admin/tokens:
+    get:
+      operationId: listTokens
+      tags: [coordinator]
+      summary: List the named tokens, without their secrets
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: In order of name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties:
+                  tokens:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, scope, created_at]
+                      properties:
+                        name: {type: string}
+                        scope: {type: string, enum: [read, query, admin]}
+                        rankings: {type: array, items: {type: string}, description: Absent unless the token is limited to these.}
+                        created_at: {type: string, format: date-time}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+    post:
+      operationId: createToken
+      tags: [coordinator]
+      summary: Create a named token for the coordinators
+      description: >-
+        A token with `rankings` may use the resources of those rankings. `/v1/rankings` and `/metrics/rankings` show it only those, and
+        every other resource answers 403. 409 means that the name exists, or that the coordinator has no token of its own.
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties:
+                name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+                scope: {type: string, enum: [read, query, admin], default: read}
+                rankings: {type: array, minItems: 1, maxItems: 256, items: {type: string}, description: Only with the scope `read`.}
+            example: {name: acme, scope: read, rankings: [acme]}
+      responses:
+        "200":
+          description: The token, which cannot be read again.
+          content: {application/json: {schema: {type: object, required: [token], properties: {token: {type: string}}}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
+  /v1/admin/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      tags: [coordinator]
+      summary: Refuse a named token from now on, and end its streams
+      security: [{adminToken: []}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+
   /v1/admin/replicas:
     post:
       operationId: setReplicas

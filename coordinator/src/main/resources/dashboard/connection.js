@@ -53,7 +53,8 @@ export class Connection {
         await this.#readStream(path, listener, signal);
       } catch (error) {
         if (signal.aborted) return;
-        if (error instanceof ApiError && [401, 403].includes(error.status)) {
+        const status = error instanceof ApiError ? error.status : 0;
+        if (status === 401 || (status === 403 && !(await this.#canListRankings()))) {
           await this.#askForToken(this.#token === null ? "missing" : "refused");
           continue;
         }
@@ -105,6 +106,14 @@ export class Connection {
   /** Asks for a token that may run queries. */
   replaceToken() {
     return this.#askForToken("query");
+  }
+
+  /** A token that is limited to other rankings is valid, and the page then offers those. */
+  #canListRankings() {
+    return this.fetchJson("v1/rankings").then(
+      () => true,
+      () => false,
+    );
   }
 
   /** @param {TokenCause} cause */

@@ -40,7 +40,7 @@ export class RankingFeed {
           handleChange();
         },
         handleFailure: (error) => {
-          if (error instanceof ApiError) this.isUnknown = error.code === "unknown_ranking";
+          if (error instanceof ApiError) this.isUnknown = error.code === "unknown_ranking" || error.status === 403;
           if (this.isUnknown) this.#discardRanking();
           this.#disconnection = {
             sinceMs: this.#disconnection?.sinceMs ?? Date.now(),

@@ -50,6 +50,7 @@ public final class Main {
             RankingsCommand.class,
             RecordsCommand.class,
             SitesCommand.class,
+            TokensCommand.class,
             ReplicasCommand.class,
             MirrorsCommand.class,
             MergeCommand.class,

@@ -2,6 +2,7 @@ package io.edgetopk.client;
 
 import io.edgetopk.client.api.Admin;
 import io.edgetopk.client.api.Json;
+import io.edgetopk.client.api.Tokens;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient {
     private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final String TOKENS_PATH = "/v1/admin/tokens";
     private static final Pattern OBJECT_PATH = Pattern.compile("/v1/admin/(rankings|sites)/[^/?]+");
 
     private final Endpoints endpoints;
@@ -39,6 +41,20 @@ public final class AdminClient {
                 "/v1/admin/sites/" + Endpoints.encodeComponent(siteId) + "/revoke?discard=" + discardsReports,
                 null,
                 Admin.Result.class);
+    }
+
+    /** Returns the new token, which cannot be read again. */
+    public String createToken(Tokens.Spec spec) throws IOException {
+        return post(TOKENS_PATH, spec, Tokens.Created.class).token();
+    }
+
+    public Tokens.Listing listTokens() throws IOException {
+        return get(TOKENS_PATH, Tokens.Listing.class);
+    }
+
+    /** Makes every replica refuse the token, and end its streams. */
+    public Admin.Result revokeToken(String name) throws IOException {
+        return delete(TOKENS_PATH + "/" + Endpoints.encodeComponent(name), Admin.Result.class);
     }
 
     public <T> T get(String path, Class<T> responseType) throws IOException {

@@ -8,6 +8,7 @@ import io.edgetopk.coordinator.admin.QueryApi;
 import io.edgetopk.coordinator.admin.RankingAdmission;
 import io.edgetopk.coordinator.admin.RevisionApi;
 import io.edgetopk.coordinator.admin.RevocationApi;
+import io.edgetopk.coordinator.admin.TokenApi;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodDriver;
 import io.edgetopk.coordinator.history.PeriodHistory;
@@ -80,6 +81,7 @@ public final class CoordinatorServer implements Closeable {
             "edgetopk_raft_commit_seconds", "Time to commit and apply a batch of reports.", COMMIT_SECONDS_BUCKETS);
     private final LinkCounters linkCounters = new LinkCounters();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    final Router router = new Router();
     final RecentStates recentStates = new RecentStates();
     private final CoordinatorProtocolDriver driver;
     final RaftReplica replica;
@@ -181,7 +183,6 @@ public final class CoordinatorServer implements Closeable {
         queryMaintenance.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
-        var router = new Router();
         var rankingRouter = new RankingRouter(router, reader);
         new ReadApi(rankingRouter, streams, driver::getCatalog).addRoutes();
         new HistoryApi(answerHistory, periodHistory).addRoutes(rankingRouter);
@@ -200,6 +201,12 @@ public final class CoordinatorServer implements Closeable {
                 .addRoutes(router);
         new QueryApi(replica, driver, rankingRouter, recentStates::getLatest).addRoutes(router);
         new RevocationApi(replica, driver, recentStates::getLatest).addRoutes(router);
+        new TokenApi(
+                        replica,
+                        driver::getTokens,
+                        reader,
+                        !settings.http().tokens().isEmpty())
+                .addRoutes(router);
         new RevisionApi(replica, driver).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);

@@ -15,6 +15,7 @@ import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.AccessTokens;
 import io.edgetopk.transport.http.HttpLimits;
 import io.edgetopk.transport.http.HttpSettings;
+import io.edgetopk.transport.http.Router;
 import io.edgetopk.transport.tls.CertificateAuthority;
 import io.edgetopk.transport.tls.NodeCredentials;
 import io.edgetopk.transport.tls.NodeIdentity;
@@ -82,6 +83,10 @@ public final class TestCoordinators implements AutoCloseable {
 
     RaftReplica getReplica(String id) {
         return servers.get(id).replica;
+    }
+
+    Router getRouter(String id) {
+        return servers.get(id).router;
     }
 
     AppliedState getState(String id) {

@@ -5,8 +5,11 @@ import static io.edgetopk.cli.client.TestCluster.awaitCondition;
 import static io.edgetopk.cli.process.ProgramRun.runEdgetopk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.RecordProducer;
+import io.edgetopk.client.api.Admin;
+import io.edgetopk.client.api.Tokens;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -202,6 +205,27 @@ class DashboardIT extends BrowserTestBase {
     }
 
     /** Restarts the replicas with a read token, which the cluster's launcher does not have. */
+    @Test
+    void showsTheRankingOfALimitedToken() throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 1, 0)) {
+            cluster.killNode("c1");
+            cluster.restartNode(
+                    "c1", "--admin-token-file=" + Files.writeString(directory.resolve("admin.token"), TOKEN));
+            var admin = new AdminClient(
+                    List.of(cluster.getUrl("c1")),
+                    ClientOptions.builder().token(TOKEN).build());
+            admin.put("/v1/admin/rankings/acme", Map.of(), Admin.Result.class);
+            cluster.addEvents("s1", Map.of("/a", 7));
+
+            tab.openPage(cluster.getUrl("c1"));
+            tab.waitForSubstrings("#token-message", "needs a token");
+            tab.pressKeys("#token", admin.createToken(new Tokens.Spec("acme", null, List.of("acme"))) + ENTER);
+
+            tab.waitForTexts("#ranking td.count", "7");
+            tab.waitForTexts("#status", "live");
+        }
+    }
+
     private void requireToken(TestCluster cluster) throws IOException {
         Path tokenFile = Files.writeString(directory.resolve("read.token"), TOKEN);
         for (String id : List.of("c1", "c2", "c3")) {

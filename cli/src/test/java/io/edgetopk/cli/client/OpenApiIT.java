@@ -171,6 +171,7 @@ class OpenApiIT {
                         + operation
                                 .path()
                                 .replace("queries/{id}", "queries/" + queryId)
+                                .replace("tokens/{name}", "tokens/-invalid")
                                 .replace("{id}/revoke", "-invalid/revoke")
                                 .replace("{id}", operation.method().equals("get") ? "s1" : "unknown")
                                 .replace("{name}", operation.method().equals("get") ? "default" : "INVALID")

@@ -71,7 +71,7 @@ class ReleaseArchiveIT {
 
     @Test
     @Tag("system")
-    void ranksAnAccessLogSecurelyAndChangesKAndCertificatesByRollingRestart() throws Exception {
+    void ranksAnAccessLogSecurelyAndChangesAccessWhileItRunsAndKByRollingRestart() throws Exception {
         basePort = Ports.reserveFreeRange(101);
         runCommand("certs --dir pki --coordinator c1,c2,c3 --site s1");
         Files.writeString(directory.resolve("read.token"), UUID.randomUUID() + "\n");
@@ -89,7 +89,12 @@ class ReleaseArchiveIT {
             assertThat(run.waitForError()).contains("403");
         }
 
+        checkNamedToken();
+        runCommand("sites revoke s1 --discard --yes" + getClientOptions(COORDINATOR_IDS, "admin.token"));
+        waitForRanking();
         runCommand("certs --dir pki --renew --coordinator c1,c2,c3 --site s1");
+        waitForRanking("cdn.example/b", "cdn.example/a");
+
         for (String id : COORDINATOR_IDS) {
             startService("coordinator", id, "k=1");
             runCommand("top" + getClientOptions(List.of(id), "read.token"));
@@ -99,6 +104,22 @@ class ReleaseArchiveIT {
         waitForRanking("cdn.example/a");
 
         checkMergeIntoASiteWithTokens();
+    }
+
+    private void checkNamedToken() throws Exception {
+        String adminOptions = getClientOptions(COORDINATOR_IDS, "admin.token");
+        String limitedOptions = getClientOptions(COORDINATOR_IDS, "acme.token");
+        Files.writeString(
+                directory.resolve("acme.token"), runCommand("tokens create acme --rankings default" + adminOptions));
+        assertThat(runCommand("top" + limitedOptions)).contains("cdn.example/b");
+        try (ProgramRun run = startCommand("sites list" + limitedOptions)) {
+            assertThat(run.waitForError()).contains("403");
+        }
+        assertThat(runCommand("tokens list" + adminOptions)).containsPattern("acme +read +\\S+ +default");
+        runCommand("tokens revoke acme" + adminOptions);
+        try (ProgramRun run = startCommand("top" + limitedOptions)) {
+            assertThat(run.waitForError()).contains("401");
+        }
     }
 
     /** The second site has the lines that {@code site.conf} offers for producers on other machines. */

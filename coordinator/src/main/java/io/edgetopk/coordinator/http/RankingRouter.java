@@ -11,6 +11,7 @@ import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Adds the resources of a ranking under {@code /v1/rankings/NAME}, and for {@code default} also under {@code /v1/topk}. */
 public final class RankingRouter {
@@ -42,12 +43,25 @@ public final class RankingRouter {
                 "/v1/topk" + suffix,
                 parameters,
                 request -> serveRanking(request, RankingDefinition.DEFAULT_NAME, resource));
+        router.admitLimitedTokens((rankings, path) -> rankings.contains(RankingDefinition.DEFAULT_NAME));
         addRoute(
                 "/v1/rankings/{name}" + suffix,
                 parameters,
                 request -> serveRanking(request, request.getPathParameter("name"), resource));
+        router.admitLimitedTokens((rankings, path) -> rankings.contains(path.get("name")));
     }
 
+    /** Adds a resource that shows only {@link AppliedState#rankings}. For a limited token, that state has only its rankings. */
+    public void addListingRoute(
+            String path, List<String> parameters, Function<Request, Function<AppliedState, Response>> resource) {
+        addRoute(path, parameters, request -> {
+            Function<AppliedState, Response> responder = resource.apply(request);
+            return readCounts(request).thenApply(responder);
+        });
+        router.admitLimitedTokens((rankings, pathParameters) -> true);
+    }
+
+    /** Adds a resource of the whole cluster, which a limited token may not read. */
     public void addRoute(String path, List<String> parameters, Router.Handler handler) {
         router.addAsyncRoute("GET", path, AccessScope.READ, handler).acceptParameters(parameters);
     }
@@ -73,7 +87,10 @@ public final class RankingRouter {
     private static CompletableFuture<AppliedState> continueRead(Request request, CompletableFuture<AppliedState> read) {
         return HttpFailures.mapNotCurrent(read)
                 .thenApplyAsync(
-                        state -> {
+                        whole -> {
+                            AppliedState state = request.getRankingLimit()
+                                    .map(whole::selectRankings)
+                                    .orElse(whole);
                             if (state.clusterId() == null) {
                                 throw new HttpException(503, "not_initialized", state.unavailableReason());
                             }

@@ -38,9 +38,9 @@ public final class ReadApi {
     }
 
     public void addRoutes() {
-        router.addRoute("/v1/rankings", List.of(), this::listRankings);
+        router.addListingRoute("/v1/rankings", List.of(), ReadApi::listRankings);
         router.addRoute("/v1/sites", List.of(), this::listSites);
-        router.addRoute("/metrics/rankings", List.of("limit", "ranking"), this::scrapeKeys);
+        router.addListingRoute("/metrics/rankings", List.of("limit", "ranking"), ReadApi::scrapeKeys);
         router.addRankingRoute("", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::answer));
         router.addRankingRoute(
                 "/reachable", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
@@ -61,12 +61,11 @@ public final class ReadApi {
                 request -> openStream(request, selectCurrentAnswer(request)));
     }
 
-    private CompletableFuture<Response> listRankings(Request request) {
-        return router.readCounts(request)
-                .thenApply(state -> new RankingList(state.rankings().values().stream()
+    private static Function<AppliedState, Response> listRankings(Request request) {
+        return state -> new EncodedJson(new RankingList(state.rankings().values().stream()
                         .map(PublishedRanking::createSummary)
                         .toList()))
-                .thenApply(list -> new EncodedJson(list).getResponse(request));
+                .getResponse(request);
     }
 
     /** It has no counts, so it shows the missing sites while the answers are withheld. */
@@ -88,13 +87,12 @@ public final class ReadApi {
         return timeMs == SiteEntry.NOT_REVOKED ? null : Instant.ofEpochMilli(timeMs);
     }
 
-    private CompletableFuture<Response> scrapeKeys(Request request) {
+    private static Function<AppliedState, Response> scrapeKeys(Request request) {
         int limit = QueryParameters.getLimit(request);
         List<String> names = request.getQueryParameter("ranking")
                 .map(text -> List.of(text.split(",", -1)))
                 .orElse(null);
-        return router.readCounts(request)
-                .thenApply(state -> Router.createScrapeResponse(KeyMetrics.createMetrics(state, names, limit)));
+        return state -> Router.createScrapeResponse(KeyMetrics.createMetrics(state, names, limit));
     }
 
     private static Function<PublishedRanking, @Nullable PublishedAnswer> selectCurrentAnswer(Request request) {

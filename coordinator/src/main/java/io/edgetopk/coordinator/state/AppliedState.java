@@ -93,6 +93,25 @@ public record AppliedState(
                 .toList();
     }
 
+    /** Returns the state for a reader that may see only the rankings in {@code names}. Its reason names no site. */
+    public AppliedState selectRankings(Set<String> names) {
+        var selected = new TreeMap<>(rankings);
+        selected.keySet().retainAll(names);
+        return new AppliedState(
+                logIndex,
+                isFromSnapshot,
+                selected,
+                isCatalogKnown,
+                isWithholdingAnswers,
+                "the cluster has no answer yet",
+                clusterId,
+                statistics,
+                expiry,
+                sites,
+                catalogVersion,
+                periods);
+    }
+
     public Set<Integer> collectRankingIds() {
         return rankings.values().stream().map(ranking -> ranking.view().id()).collect(Collectors.toSet());
     }

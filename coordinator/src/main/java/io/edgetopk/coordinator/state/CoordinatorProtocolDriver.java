@@ -12,6 +12,7 @@ import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.NamedToken;
 import io.edgetopk.protocol.coordinator.RankingCapacity;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
@@ -88,6 +89,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     private final AdoptionWaiters adoptionWaiters = new AdoptionWaiters();
     private volatile RankingCatalog catalog = RankingCatalog.INITIAL;
+    private volatile Map<String, NamedToken> tokens = Map.of();
     private volatile boolean hasFailed;
     private @Nullable Future<?> timer;
     private long timerDeadlineMs = Long.MAX_VALUE;
@@ -135,6 +137,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     /** Returns the certificates of the open links. */
     public Stream<PeerCertificate> listCertificates() {
         return links.values().stream().map(Link::getPeerCertificate);
+    }
+
+    /** Returns the named tokens by their hashes, as of the last applied entry. */
+    public Map<String, NamedToken> getTokens() {
+        return tokens;
     }
 
     /** Returns the catalog as of the last applied entry. */
@@ -384,6 +391,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         AppliedState previous = recentStates.getLatest();
         AppliedState current = previous.captureNext(protocol, logIndex, stamp, restoredTrends);
         catalog = protocol.getCatalog();
+        tokens = protocol.getTokens();
         environment.sampleAnswers(previous, current);
         recentStates.addState(current);
         environment.handleNewState(previous, current);

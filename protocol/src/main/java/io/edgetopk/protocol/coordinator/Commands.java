@@ -64,6 +64,14 @@ public final class Commands {
         return CommandCodec.encode(new Command.Revoke(siteId, issuedBeforeMs, discardsReports));
     }
 
+    public static byte[] createToken(NamedToken token) {
+        return CommandCodec.encode(new Command.CreateToken(token));
+    }
+
+    public static byte[] revokeToken(String name) {
+        return CommandCodec.encode(new Command.RevokeToken(name));
+    }
+
     /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace. */
     public static byte[] putRanking(String name, RankingDefinition definition) {
         return CommandCodec.encode(new Command.PutRanking(name, definition, OmittedSettings.NONE));

@@ -273,6 +273,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return views;
     }
 
+    /** Returns the named tokens by their hashes, for any thread. */
+    public Map<String, NamedToken> getTokens() {
+        return state.tokens.getByHash();
+    }
+
     public QueryRegistry getQueries() {
         return state.queries;
     }

@@ -64,6 +64,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** The bytes of every message and command.  */
@@ -109,6 +110,9 @@ class GoldenFormatTest {
         updates.add(new Command.ConfirmProcess("s1", 2, STREAM.incarnationId(), 3));
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
+                new Command.CreateToken(new NamedToken(
+                        "acme", "00ff", NamedToken.Scope.READ, new TreeSet<>(List.of("a", "b")), 1_750_000_000_000L)),
+                new Command.RevokeToken("acme"),
                 new Command.Revoke("s1", 1_750_000_000_000L, true),
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), List.of(5), updates),
                 new Initialize(77, 32, List.of("s1")),

@@ -7,11 +7,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -61,15 +62,15 @@ public final class AccessTokens {
         return hashesByScope.isEmpty();
     }
 
-    /** Returns the scopes of the token with {@code hash}, which are none if it is unknown. */
-    Set<AccessScope> findScopes(String hash) {
-        Set<AccessScope> scopes = EnumSet.noneOf(AccessScope.class);
+    /** Returns a grant for each scope of the token with {@code hash}, and none if it is unknown. */
+    List<TokenStore.Grant> findGrants(String hash) {
+        List<TokenStore.Grant> grants = new ArrayList<>();
         hashesByScope.forEach((scope, hashes) -> {
             if (hashes.get().contains(hash)) {
-                scopes.add(scope);
+                grants.add(new TokenStore.Grant(scope, Optional.empty()));
             }
         });
-        return scopes;
+        return grants;
     }
 
     Stream<Reloadable<?>> listSources() {

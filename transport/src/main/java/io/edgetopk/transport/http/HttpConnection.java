@@ -261,14 +261,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         head.method().name(), target.path(), target.parameters().keySet());
         server.getBrowserPolicy().checkRequest(head, current.route.scope());
         current.caller = new Caller(
-                server.getSettings().tokens(), current.route, head.headers().get(HttpHeaderNames.AUTHORIZATION));
-        current.caller.checkAccess();
+                server.getSettings().tokens(),
+                server.getRouter().getTokenStore(),
+                current.route,
+                head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        current.route = current.caller.admitRequest();
     }
 
     private void dispatchRequest(Exchange current) {
         Router.Match route = requireNonNull(current.route);
         RequestBody body = requireNonNull(current.body);
+        Caller caller = requireNonNull(current.caller);
         var request = new Request(
+                caller,
                 current.head.headers(),
                 route.pathParameters(),
                 RequestTargets.decodeTarget(current.head.uri()).parameters(),
@@ -285,7 +290,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                     return route.handler().handleRequest(large);
                                 },
                                 server.getLargeBodyWorkers());
-        handled.whenComplete((response, failure) -> {
+        // A linearizable read can be what brings the revocation of its token to this replica.
+        CompletionStage<Response> checked = current.head.method().equals(HttpMethod.GET)
+                ? handled.whenComplete((response, failure) -> caller.checkAccess())
+                : handled;
+        checked.whenComplete((response, failure) -> {
             Response result = failure == null ? response : toErrorResponse(current, failure);
             if (channel.eventLoop().inEventLoop()) {
                 sendResponse(current, result);

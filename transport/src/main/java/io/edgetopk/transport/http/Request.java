@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -16,6 +17,7 @@ public final class Request {
     private static final Pattern ACCEPTS_GZIP =
             Pattern.compile("\\bgzip\\b(?!\\s*;\\s*q=0(?:\\.0*)?\\s*(?:,|$))", Pattern.CASE_INSENSITIVE);
 
+    private final Caller caller;
     private final HttpHeaders headers;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
@@ -25,12 +27,14 @@ public final class Request {
     private final Supplier<CompletableFuture<Boolean>> closeCheck;
 
     Request(
+            Caller caller,
             HttpHeaders headers,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
             RequestBody body,
             Executor executor,
             Supplier<CompletableFuture<Boolean>> closeCheck) {
+        this.caller = caller;
         this.headers = headers;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
@@ -42,9 +46,11 @@ public final class Request {
     /**
      * Completes, on the I/O thread, with whether the client has closed the connection or its direction of it. On an admin
      * route it fails with 503 after a pause of this process, because a proxy's connection can outlast its client's.
+     * It fails with 401 if the request's token has been revoked meanwhile.
      */
     public CompletableFuture<Boolean> checkClientClosed() {
         return closeCheck.get().thenApply(isClosed -> {
+            caller.checkAccess();
             if (!isClosed && PauseDetector.PROCESS.mayHaveDelayed(readAtNanos, System.nanoTime())) {
                 throw new HttpException(
                         503,
@@ -53,6 +59,11 @@ public final class Request {
             }
             return isClosed;
         });
+    }
+
+    /** Returns the only rankings that the request's token may see, if it has such a limit. */
+    public Optional<Set<String>> getRankingLimit() {
+        return caller.getRankingLimit();
     }
 
     /** Returns the connection's I/O thread, for building the response away from a thread that is a bottleneck. */

@@ -28,10 +28,12 @@ public final class Router {
     private static final Response PREFLIGHT_RESPONSE = Response.ofText(200, "")
             .withHeader("Access-Control-Allow-Headers", "Authorization")
             .withHeader("Access-Control-Max-Age", "600");
+    private static final LimitRule REFUSE_LIMITED_TOKENS = (rankings, pathParameters) -> false;
 
     private final List<Route> routes = new ArrayList<>();
     private final Map<String, ErrorFormat> errorFormatsByPath = new HashMap<>();
     private Predicate<String> isOriginAllowed = origin -> false;
+    private @Nullable TokenStore tokenStore;
 
     /** Returns a result that any thread may complete, and that must complete eventually. */
     @FunctionalInterface
@@ -48,17 +50,37 @@ public final class Router {
                 HttpException error, String requestContentType, Map<String, List<String>> queryParameters);
     }
 
+    /** Decides from a request's path parameters whether a token that is limited to {@code rankings} may use a route. */
+    @FunctionalInterface
+    public interface LimitRule {
+        boolean admitsLimit(Set<String> rankings, Map<String, String> pathParameters);
+    }
+
+    /** {@code path} can have {@code {name}} segments. */
+    public record RouteSummary(String method, String path, AccessScope scope) {}
+
     record Match(
             AccessScope scope,
+            LimitRule limitRule,
             Handler handler,
             boolean readsBody,
             Map<String, String> pathParameters,
-            ErrorFormat errorFormat) {}
+            ErrorFormat errorFormat) {
+        boolean admitsLimit(Set<String> rankings) {
+            return limitRule.admitsLimit(rankings, pathParameters);
+        }
+
+        /** Returns this route with a handler that takes no body. */
+        Match replaceHandler(Handler newHandler) {
+            return new Match(scope, limitRule, newHandler, false, pathParameters, errorFormat);
+        }
+    }
 
     private record Route(
             String method,
             String path,
             AccessScope scope,
+            LimitRule limitRule,
             Handler handler,
             boolean readsBody,
             List<String> parameterNames) {}
@@ -69,7 +91,7 @@ public final class Router {
             PauseDetector.PROCESS.start();
         }
         boolean readsBody = method.equals("POST") || method.equals("PUT");
-        routes.add(new Route(method, path, scope, handler, readsBody, new ArrayList<>()));
+        routes.add(new Route(method, path, scope, REFUSE_LIMITED_TOKENS, handler, readsBody, new ArrayList<>()));
         return this;
     }
 
@@ -86,9 +108,46 @@ public final class Router {
     /** Declares that the route that was added last takes no body. */
     public Router discardBody() {
         Route route = routes.remove(routes.size() - 1);
-        routes.add(
-                new Route(route.method(), route.path(), route.scope(), route.handler(), false, route.parameterNames()));
+        routes.add(new Route(
+                route.method(),
+                route.path(),
+                route.scope(),
+                route.limitRule(),
+                route.handler(),
+                false,
+                route.parameterNames()));
         return this;
+    }
+
+    /** Opens the route that was added last to the tokens that are limited to some rankings. Every other route answers them with 403. */
+    public Router admitLimitedTokens(LimitRule rule) {
+        Route route = routes.remove(routes.size() - 1);
+        routes.add(new Route(
+                route.method(),
+                route.path(),
+                route.scope(),
+                rule,
+                route.handler(),
+                route.readsBody(),
+                route.parameterNames()));
+        return this;
+    }
+
+    /** Accepts the tokens of {@code store} too, on a server that has tokens of its own. */
+    public Router acceptTokens(TokenStore store) {
+        tokenStore = store;
+        return this;
+    }
+
+    public List<RouteSummary> listRoutes() {
+        return routes.stream()
+                .map(route -> new RouteSummary(route.method(), route.path(), route.scope()))
+                .toList();
+    }
+
+    @Nullable
+    TokenStore getTokenStore() {
+        return tokenStore;
     }
 
     /** Sets the format of the errors of the route that was added last. */
@@ -156,6 +215,7 @@ public final class Router {
                 if (route.method().equals(routeMethod)) {
                     return new Match(
                             route.scope(),
+                            route.limitRule(),
                             selectHandler(route, queryNames),
                             route.readsBody() && route.parameterNames().containsAll(queryNames),
                             parameters,
@@ -171,6 +231,7 @@ public final class Router {
                         .withHeader("Allow", allowed);
         return new Match(
                 AccessScope.PUBLIC,
+                REFUSE_LIMITED_TOKENS,
                 request -> CompletableFuture.completedFuture(refusal),
                 false,
                 Map.of(),

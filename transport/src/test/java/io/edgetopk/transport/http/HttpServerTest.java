@@ -243,6 +243,36 @@ class HttpServerTest {
     }
 
     @Test
+    void judgesATokenOfALaggingStoreOnceThatIsCurrent() throws Exception {
+        String token = TokenStore.PREFIX + "0123456789";
+        var store = new LaggingStore();
+        router.acceptTokens(store)
+                .addAsyncRoute(
+                        "GET",
+                        "/current",
+                        AccessScope.READ,
+                        request -> store.awaitCurrent().thenApply(ignored -> Response.ofText(200, "")));
+        var tokens = new AccessTokens(Map.of(AccessScope.ADMIN, List.of("admin-0123456789a")));
+        startServer(new HttpSettings(PLAIN.address(), Optional.empty(), tokens, false, PLAIN.limits()));
+        Map<String, TokenStore.Grant> created =
+                Map.of(AccessTokens.hashToken(token), new TokenStore.Grant(AccessScope.ADMIN, Optional.empty()));
+
+        store.committed = created;
+        assertThat(getStatusCode(token)).isEqualTo(200);
+        store.applied = Map.of();
+        assertThat(sendPost(new byte[1], "Authorization", "Bearer " + token).statusCode())
+                .isEqualTo(503);
+        assertThat(sendPost(new byte[1], "Authorization", "Bearer " + token).body())
+                .hasSize(1);
+
+        store.committed = Map.of();
+        assertThat(sendRequest(createRequest("/current").header("Authorization", "Bearer " + token))
+                        .statusCode())
+                .isEqualTo(401);
+        assertThat(getStatusCode(token)).isEqualTo(401);
+    }
+
+    @Test
     void refusesUndeclaredQueryParameters() throws Exception {
         router.addRoute(
                         "GET",
@@ -574,6 +604,21 @@ class HttpServerTest {
     private int getStatusCode(String token) {
         return sendRequest(createRequest("/items/a").header("Authorization", "Bearer " + token))
                 .statusCode();
+    }
+
+    private static final class LaggingStore implements TokenStore {
+        volatile Map<String, Grant> committed = Map.of();
+        volatile Map<String, Grant> applied = Map.of();
+
+        @Override
+        public Optional<Grant> findGrant(String hash) {
+            return Optional.ofNullable(applied.get(hash));
+        }
+
+        @Override
+        public CompletableFuture<?> awaitCurrent() {
+            return CompletableFuture.runAsync(() -> applied = committed);
+        }
     }
 
     private void waitUntilBuffered(double byteCount) {

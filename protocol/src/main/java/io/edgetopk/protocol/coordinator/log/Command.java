@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.log;
 
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.NamedToken;
 import io.edgetopk.protocol.coordinator.Precondition;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
@@ -40,6 +41,10 @@ public sealed interface Command {
 
     /** Refuses the site's TLS certificates that were issued before {@code issuedBeforeMs}. With {@code discardsReports} it is also a {@link Reset}. */
     record Revoke(String siteId, long issuedBeforeMs, boolean discardsReports) implements Command {}
+
+    record CreateToken(NamedToken token) implements Command {}
+
+    record RevokeToken(String name) implements Command {}
 
     /** Creates a ranking, or changes its {@code k}, {@code exactCounts} or grace.  */
     record PutRanking(String name, RankingDefinition definition, OmittedSettings omitted) implements Command {}

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.NamedToken;
 import io.edgetopk.protocol.coordinator.Precondition;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
@@ -46,7 +47,9 @@ public final class CommandCodec {
         UPDATE_PERIODS,
         CONDITIONAL,
         UPDATE_QUERIES,
-        REVOKE
+        REVOKE,
+        CREATE_TOKEN,
+        REVOKE_TOKEN
     }
 
     private enum UpdateType {
@@ -90,6 +93,12 @@ public final class CommandCodec {
             writer.writeString(revoke.siteId());
             writer.writeUnsigned(revoke.issuedBeforeMs());
             writer.writeBoolean(revoke.discardsReports());
+        } else if (command instanceof Command.CreateToken create) {
+            writer.writeEnum(CommandType.CREATE_TOKEN);
+            create.token().write(writer);
+        } else if (command instanceof Command.RevokeToken revoke) {
+            writer.writeEnum(CommandType.REVOKE_TOKEN);
+            writer.writeString(revoke.name());
         } else if (command instanceof PutRanking put) {
             writer.writeEnum(CommandType.PUT_RANKING);
             writer.writeString(put.name());
@@ -137,6 +146,8 @@ public final class CommandCodec {
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString(), reader.readBoolean());
             case REVOKE -> new Command.Revoke(reader.readString(), reader.readUnsigned(), reader.readBoolean());
+            case CREATE_TOKEN -> new Command.CreateToken(NamedToken.read(reader));
+            case REVOKE_TOKEN -> new Command.RevokeToken(reader.readString());
             case PUT_RANKING ->
                 new PutRanking(reader.readString(), RankingDefinition.read(reader), OmittedSettings.read(reader));
             case DELETE_RANKING -> new DeleteRanking(reader.readString());

@@ -76,6 +76,7 @@ public final class ReplicatedState {
     public final RollbackCheck rollbackCheck = new RollbackCheck(rankings, sites);
     public final Revisions revisions = new Revisions(this);
     public final QueryRegistry queries = new QueryRegistry(this);
+    public final TokenRegistry tokens = new TokenRegistry();
 
     /** The id is the secret of the locators: it is random, known to both ends of every session, and kept by a rebuild. */
     void setClusterId(long newClusterId, int locatorBits) {
@@ -379,6 +380,10 @@ public final class ReplicatedState {
             return applyCatalogChange(command, stamp.epochMs());
         } else if (command instanceof Command.Revoke revoke) {
             return clusterId == 0 ? NOT_INITIALIZED : new SiteRevocations(rankings, sites).revoke(revoke);
+        } else if (command instanceof Command.CreateToken create) {
+            return clusterId == 0 ? NOT_INITIALIZED : tokens.createToken(create.token());
+        } else if (command instanceof Command.RevokeToken revoke) {
+            return tokens.revokeToken(revoke.name());
         }
         String siteId = command instanceof Retire retire ? retire.siteId() : ((Reset) command).siteId();
         SiteRecord site = sites.find(siteId);

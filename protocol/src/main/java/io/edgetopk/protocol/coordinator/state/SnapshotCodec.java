@@ -38,6 +38,7 @@ public final class SnapshotCodec {
         header.writeUnsigned(state.batchNumber);
         state.clock.write(header);
         state.revisions.write(header);
+        state.tokens.write(header);
         state.rollbackCheck.write(header);
         state.periods.write(header);
         state.queries.write(header);
@@ -75,6 +76,7 @@ public final class SnapshotCodec {
         state.batchNumber = reader.readUnsigned();
         state.clock.read(reader);
         state.revisions.read(reader);
+        state.tokens.read(reader);
         state.rollbackCheck.read(reader);
         state.periods = PeriodLedger.read(reader);
         state.queries.read(reader);
