@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
     static final LogPosition EMPTY = new LogPosition(0, -1);
 
-    static LogPosition of(@Nullable TermIndex entry) {
+    public static LogPosition of(@Nullable TermIndex entry) {
         return entry == null || entry.getTerm() == 0 ? EMPTY : new LogPosition(entry.getTerm(), entry.getIndex());
     }
 

@@ -5,7 +5,7 @@ final class ProgressWatchdog {
     /** Longer than the restoration of the largest snapshot, or the transfer of one chunk. */
     static final long STALL_TIMEOUT_MS = 60_000;
 
-    /** Four of the largest appends. {@link AppendBuffer} lets a leader queue fewer copies than that on a stream. */
+    /** Four of the largest appends. {@code AppendBuffer} lets a leader queue fewer copies than that on a stream. */
     static final long MAX_REPEATED_BYTES = 32 << 20;
 
     private final StallTimer timer = new StallTimer();

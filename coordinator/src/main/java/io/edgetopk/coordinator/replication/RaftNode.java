@@ -1,7 +1,9 @@
 package io.edgetopk.coordinator.replication;
 
 import io.edgetopk.coordinator.replication.patch.AppendGuard;
+import io.edgetopk.coordinator.replication.patch.ElectionSwitch;
 import io.edgetopk.coordinator.replication.patch.MetadataFiles;
+import io.edgetopk.coordinator.replication.patch.NonMemberVoter;
 import io.edgetopk.coordinator.replication.patch.PeerChannels;
 import io.edgetopk.coordinator.replication.patch.SnapshotFlowControl;
 import io.edgetopk.coordinator.replication.patch.TornLogTail;

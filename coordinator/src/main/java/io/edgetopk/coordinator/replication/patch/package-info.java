@@ -6,9 +6,10 @@
  *   <li>{@link AppendGuard}, with {@link SnapshotLoadMonitor}: RATIS-2644, RATIS-2902 and RATIS-2906. The fix of the first
  *       is not sufficient.
  *   <li>{@link TransferGuard}: RATIS-2834.
- *   <li>{@link MetadataFiles}: related to RATIS-2645, whose fix stops the server but does not keep the file.
- *   <li>No known upstream issue: {@link AppendBuffer}, {@link LogSegments}, {@link PeerChannels}, {@link
- *       SnapshotFlowControl} and {@link TornLogTail}.
+ *   <li>{@link ElectionSwitch}: RATIS-2645 for its stalled candidate. Its other methods have no public equivalent.
+ *   <li>{@link MetadataFiles}: related to RATIS-2645, whose fix stops the server.
+ *   <li>No known upstream issue: {@link AppendBuffer}, {@link LogSegments}, {@link NonMemberVoter}, {@link
+ *       PeerChannels}, {@link SnapshotFlowControl} and {@link TornLogTail}.
  * </ul>
  */
 package io.edgetopk.coordinator.replication.patch;

@@ -1,5 +1,6 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
+import io.edgetopk.coordinator.replication.MonotonicClock;
 import java.lang.reflect.Method;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -12,7 +13,7 @@ import org.apache.ratis.util.LifeCycle;
  * Role changes for which Ratis has no public method. Some of its states end only at a leader's append, so a group that
  * needs this replica for its election would never have a leader.
  */
-final class ElectionSwitch {
+public final class ElectionSwitch {
     private final RaftServer.Division division;
     private final Consumer<Boolean> setPausedInRatis;
     private final long maxCandidacyMs;
@@ -30,7 +31,7 @@ final class ElectionSwitch {
      * @param setPausedInRatis blocks until Ratis has set its flag
      * @param maxCandidacyMs longer than an election lasts
      */
-    ElectionSwitch(RaftServer.Division division, Consumer<Boolean> setPausedInRatis, long maxCandidacyMs) {
+    public ElectionSwitch(RaftServer.Division division, Consumer<Boolean> setPausedInRatis, long maxCandidacyMs) {
         this.division = division;
         this.setPausedInRatis = setPausedInRatis;
         this.maxCandidacyMs = maxCandidacyMs;
@@ -41,7 +42,7 @@ final class ElectionSwitch {
     }
 
     /** A replica that restarts during its addition or removal stays in STARTING, where it refuses votes. */
-    synchronized void finishStart() {
+    public synchronized void finishStart() {
         synchronized (division) {
             if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
                 invokeMethod(startAsPeer, RaftPeerRole.FOLLOWER);
@@ -50,7 +51,7 @@ final class ElectionSwitch {
     }
 
     /** A timer that expires during a pause leaves a candidate that holds no election, so a resume restarts the timer. */
-    synchronized void setPaused(boolean shouldPause) {
+    public synchronized void setPaused(boolean shouldPause) {
         if (shouldPause != isPaused) {
             setPausedInRatis.accept(shouldPause);
             isPaused = shouldPause;
@@ -61,7 +62,7 @@ final class ElectionSwitch {
     }
 
     /** Call it periodically. A candidate that fails to write its term never holds another election (RATIS-2645). */
-    synchronized void restartStalledCandidate() {
+    public synchronized void restartStalledCandidate() {
         DivisionInfo info = division.getInfo();
         long term = info.isCandidate() && !isPaused ? info.getCurrentTerm() : -1;
         long nowMs = MonotonicClock.getNowMs();
@@ -77,7 +78,7 @@ final class ElectionSwitch {
      * Starts a pre-vote if the leader has been silent for {@code timeoutMs}. Ratis's own timer sleeps a whole timeout
      * between its checks, and so takes up to twice as long.
      */
-    synchronized void startElectionIfLeaderIsSilent(long timeoutMs) {
+    public synchronized void startElectionIfLeaderIsSilent(long timeoutMs) {
         if (!isPaused && getLeaderSilenceMs() >= timeoutMs) {
             synchronized (division) {
                 if (getLeaderSilenceMs() >= timeoutMs) {
@@ -88,7 +89,7 @@ final class ElectionSwitch {
     }
 
     /** Keeps the term, and so writes nothing. */
-    void becomeFollowerIf(Predicate<DivisionInfo> condition, String reason) {
+    public void becomeFollowerIf(Predicate<DivisionInfo> condition, String reason) {
         synchronized (division) {
             if (condition.test(division.getInfo())) {
                 invokeMethod(changeToFollower, division.getInfo().getCurrentTerm(), false, reason);
@@ -109,7 +110,7 @@ final class ElectionSwitch {
     }
 
     /** Returns the time since the leader's last request has ended, or 0 unless this replica follows one. */
-    long getLeaderSilenceMs() {
+    public long getLeaderSilenceMs() {
         DivisionInfo info = division.getInfo();
         if (!info.isFollower() || info.getLeaderId() == null) {
             return 0;

@@ -1,5 +1,6 @@
-package io.edgetopk.coordinator.replication;
+package io.edgetopk.coordinator.replication.patch;
 
+import io.edgetopk.coordinator.replication.LogPosition;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -23,7 +24,7 @@ import org.apache.ratis.util.LifeCycle;
  * Votes for a candidate whose addition this replica's log lacks. Raft requires that, and Ratis refuses it, although such a
  * candidate can have the only log that may win. Ratis answers every request that gets no vote here.
  */
-final class NonMemberVoter implements ServerInterceptor {
+public final class NonMemberVoter implements ServerInterceptor {
     private final Supplier<RaftServer.Division> division;
     private final Supplier<LogPosition> lastEntry;
     private final long minElectionTimeoutMs;
@@ -33,7 +34,8 @@ final class NonMemberVoter implements ServerInterceptor {
     private final Method persistMetadata;
 
     /** Resolves the private methods, so that another version of Ratis fails the start and not a later election. */
-    NonMemberVoter(Supplier<RaftServer.Division> division, Supplier<LogPosition> lastEntry, long minElectionTimeoutMs) {
+    public NonMemberVoter(
+            Supplier<RaftServer.Division> division, Supplier<LogPosition> lastEntry, long minElectionTimeoutMs) {
         this.division = division;
         this.lastEntry = lastEntry;
         this.minElectionTimeoutMs = minElectionTimeoutMs;
