@@ -37,7 +37,7 @@ public final class DiffCodec {
 
     private DiffCodec() {}
 
-    /** Encodes {@code steps}. One in which nothing expires can predict the counts of those after it. */
+    /** Encodes {@code steps}. Those of the same events should be adjacent. */
     public static Payload encode(List<Step> steps) {
         return encode(steps, index -> WireAccounting.NO_LISTENER);
     }
@@ -47,10 +47,10 @@ public final class DiffCodec {
         BitWriter writer = new BitWriter();
         List<Key> keys = new ArrayList<>();
         List<DiffLayout> layouts = new ArrayList<>();
-        long recordCount = 0;
+        CoverageCodec.NewEvents previous = null;
         for (Step step : steps) {
-            layouts.add(DiffLayout.write(writer, step, recordCount, keys, accounts.apply(layouts.size())));
-            recordCount = layouts.get(layouts.size() - 1).countRecords();
+            layouts.add(DiffLayout.write(writer, step, previous, keys, accounts.apply(layouts.size())));
+            previous = layouts.get(layouts.size() - 1).getNewEvents();
         }
         int digest = 0;
         for (Step step : steps) {
@@ -59,8 +59,7 @@ public final class DiffCodec {
         writer.writeBits(digest, getMinCheckWidth(layouts) + writer.getPaddingWidth());
         RangeCoder.Encoder encoder = new RangeCoder.Encoder();
         DueCountCoder dueCounts = new DueCountCoder();
-        dueCounts.startReport(layouts);
-        for (int index = 0; index < steps.size(); index++) {
+        for (int index : dueCounts.startReport(layouts)) {
             DiffLayout layout = layouts.get(index);
             long start = Math.round(encoder.getBitCount());
             dueCounts.codeCounts(encoder, index);

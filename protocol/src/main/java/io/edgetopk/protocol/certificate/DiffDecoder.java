@@ -6,6 +6,7 @@ import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.RangeCoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -41,29 +42,30 @@ public final class DiffDecoder {
         Iterator<Key> keys = payload.keys().iterator();
         List<CertificateEditor> editors = new ArrayList<>(bases.size());
         List<DiffLayout> layouts = new ArrayList<>(bases.size());
-        long recordCount = 0;
+        CoverageCodec.NewEvents previous = null;
         for (Base base : bases) {
             if (countsByDiff.size() == layouts.size()) {
                 countsByDiff.add(new ExactCounts());
             }
             CertificateEditor editor =
                     PlanCodec.startEditing(base.certificate(), base.adoptedPlans(), base.interner(), pool);
-            DiffLayout layout = DiffLayout.read(
-                    reader, editor, recordCount, keys, base.interner(), countsByDiff.get(layouts.size()));
+            DiffLayout layout =
+                    DiffLayout.read(reader, editor, previous, keys, base.interner(), countsByDiff.get(layouts.size()));
             editors.add(editor);
             layouts.add(layout);
-            recordCount = layout.countRecords();
+            previous = layout.getNewEvents();
         }
         int checkWidth = DiffCodec.getMinCheckWidth(layouts) + reader.getPaddingWidth();
         long checkBits = reader.readBits(checkWidth);
         RangeCoder decoder = new RangeCoder.Decoder(reader.readTrailingBytes());
-        dueCounts.startReport(layouts);
-        List<CertificateUpdate> updates = new ArrayList<>(bases.size());
-        int digest = 0;
-        for (int index = 0; index < layouts.size(); index++) {
+        CertificateUpdate[] updates = new CertificateUpdate[layouts.size()];
+        for (int index : dueCounts.startReport(layouts)) {
             dueCounts.codeCounts(decoder, index);
-            updates.add(layouts.get(index).applyTo(editors.get(index)));
-            digest = DiffCodec.addToDigest(digest, updates.get(index).certificate());
+            updates[index] = layouts.get(index).applyTo(editors.get(index));
+        }
+        int digest = 0;
+        for (CertificateUpdate update : updates) {
+            digest = DiffCodec.addToDigest(digest, update.certificate());
         }
         if (checkBits != (digest & ((1 << checkWidth) - 1))) {
             throw new MalformedDataException("the site's certificate has another digest: the stream has diverged");
@@ -71,6 +73,6 @@ public final class DiffDecoder {
             throw new MalformedDataException("the report names more keys than it adds");
         }
         reader.checkEnd();
-        return updates;
+        return Arrays.asList(updates);
     }
 }

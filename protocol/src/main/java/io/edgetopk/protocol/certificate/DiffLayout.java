@@ -5,6 +5,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.CertificateDiff.AddedKey;
 import io.edgetopk.protocol.certificate.CertificateDiff.IndexedCount;
+import io.edgetopk.protocol.certificate.CoverageCodec.NewEvents;
 import io.edgetopk.protocol.certificate.DiffCodec.Step;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
@@ -17,8 +18,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** One diff in a report, with its bit-packed part written or read, and its due counts still to be coded. */
+/**
+ * One diff in a report, with its bit-packed part written or read, and its due counts still to be coded. A diff is <i>quiet</i>, and
+ * takes one bit, if the previous one predicts its coverage and it neither changes keys nor repairs a count.
+ */
 final class DiffLayout {
     /** The first added key is expected to exceed the border by about this power of two less. */
     private static final int BORDER_EXCESS_BITS = 6;
@@ -47,24 +52,17 @@ final class DiffLayout {
     /**
      * Writes the bit-packed part of {@code step}, and appends its added keys to {@code keys}.
      *
-     * @param previousRecordCount the number of new records in the report's previous diff, or 0
+     * @param previous the events of the report's previous diff, or null for its first
      */
     static DiffLayout write(
-            BitWriter writer, Step step, long previousRecordCount, List<Key> keys, WireAccounting.Listener account) {
+            BitWriter writer,
+            Step step,
+            @Nullable NewEvents previous,
+            List<Key> keys,
+            WireAccounting.Listener account) {
         CertificateDiff diff = step.diff();
         Certificate draft = step.draft();
         EntryList entries = draft.getEntryList();
-        CoverageCodec.writeAdvance(writer, step.base(), draft, previousRecordCount);
-        writer.accountBits(account, Cause.COVERAGE, 1);
-        writer.writeBoolean(diff.changesKeys());
-        if (diff.changesKeys()) {
-            writeBacklog(writer, diff.backlog(), step.base());
-            writeIndexes(writer, diff.evictedIndexes(), entries.size());
-            writeAddedKeys(writer, diff.addedKeys(), draft);
-            writeDormantKeys(writer, diff, draft);
-            diff.addedKeys().forEach(added -> keys.add(added.key()));
-        }
-        writer.accountBits(account, Cause.ENTRY_CHANGE, diff.evictedIndexes().size());
         List<Integer> violations = new ArrayList<>();
         List<IndexedCount> packed = new ArrayList<>();
         ExactCounts counts = new ExactCounts();
@@ -80,7 +78,23 @@ final class DiffLayout {
                 violations.add(exact.index());
             }
         }
-        writeIndexes(writer, violations, entries.size());
+        boolean isQuiet = previous != null
+                && violations.isEmpty()
+                && !diff.changesKeys()
+                && CoverageCodec.isPredicted(step.base(), draft, previous);
+        if (previous != null) {
+            writer.writeBoolean(isQuiet);
+        }
+        if (!isQuiet) {
+            CoverageCodec.writeAdvance(writer, step.base(), draft, previous);
+        }
+        writer.accountBits(account, Cause.COVERAGE, 1);
+        if (!isQuiet) {
+            writeKeyChanges(writer, step, keys);
+            writer.accountBits(
+                    account, Cause.ENTRY_CHANGE, diff.evictedIndexes().size());
+            writeIndexes(writer, violations, entries.size());
+        }
         CountCodec codec = new CountCodec(draft);
         packed.forEach(exact -> codec.writeCount(writer, entries.get(exact.index()), exact.count()));
         writer.accountBits(account, Cause.REPAIR, packed.size());
@@ -91,15 +105,21 @@ final class DiffLayout {
     static DiffLayout read(
             BitReader reader,
             CertificateEditor editor,
-            long previousRecordCount,
+            @Nullable NewEvents previous,
             Iterator<Key> keys,
             UnaryOperator<Key> interner,
             ExactCounts counts) {
         Certificate base = editor.getDraft();
-        CoverageCodec.readAdvance(reader, editor, previousRecordCount);
+        boolean isQuiet = false;
+        if (previous != null && reader.readBoolean()) {
+            isQuiet = true;
+            CoverageCodec.advanceAsPredicted(editor, previous);
+        } else {
+            CoverageCodec.readAdvance(reader, editor, previous);
+        }
         Certificate draft = editor.getDraft();
         EntryList entries = draft.getEntryList();
-        boolean changesKeys = reader.readBoolean();
+        boolean changesKeys = !isQuiet && reader.readBoolean();
         Backlog backlog = changesKeys ? readBacklog(reader, base) : Backlog.NONE;
         BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet(0);
         List<Integer> evicted =
@@ -116,7 +136,7 @@ final class DiffLayout {
                     .forEach(index -> reactivations.add(new IndexedCount(
                             index, reader.readUnsigned(DiffCodec.getOrder(draft.getPlannedBorder())))));
         }
-        readCounts(reader, draft, removed, counts);
+        readCounts(reader, draft, isQuiet ? new BitSet(0) : readIndexes(reader, entries.size()), removed, counts);
         CertificateDiff diff = new CertificateDiff(
                 draft.coverage(),
                 draft.progressPerTick(),
@@ -133,12 +153,8 @@ final class DiffLayout {
         return counts.size() > 0 || !diff.addedKeys().isEmpty();
     }
 
-    long getAddedProgress() {
-        return draft.coverage().progress() - base.coverage().progress();
-    }
-
-    long countRecords() {
-        return draft.watermark() - base.watermark();
+    NewEvents getNewEvents() {
+        return NewEvents.between(base.coverage(), draft.coverage());
     }
 
     /** Applies a diff that has been read with {@code editor}, once its due counts are decoded. */
@@ -146,9 +162,21 @@ final class DiffLayout {
         return diff.createUpdate(draft, editor.apply(diff, counts).finish());
     }
 
-    private static void readCounts(BitReader reader, Certificate draft, BitSet removed, ExactCounts counts) {
+    private static void writeKeyChanges(BitWriter writer, Step step, List<Key> keys) {
+        CertificateDiff diff = step.diff();
+        writer.writeBoolean(diff.changesKeys());
+        if (diff.changesKeys()) {
+            writeBacklog(writer, diff.backlog(), step.base());
+            writeIndexes(writer, diff.evictedIndexes(), step.draft().entries().size());
+            writeAddedKeys(writer, diff.addedKeys(), step.draft());
+            writeDormantKeys(writer, diff, step.draft());
+            diff.addedKeys().forEach(added -> keys.add(added.key()));
+        }
+    }
+
+    private static void readCounts(
+            BitReader reader, Certificate draft, BitSet repaired, BitSet removed, ExactCounts counts) {
         int entryCount = draft.entries().size();
-        BitSet repaired = readIndexes(reader, entryCount);
         CountCodec codec = new CountCodec(draft);
         Entry entry = draft.createEntryView();
         counts.reset(entryCount);

@@ -32,15 +32,21 @@ final class DueCountCoder {
     /** For the diff that is being coded: the number of each count's increment. */
     private int[] incrementNumbers = IntArrays.EMPTY_ARRAY;
 
-    void startReport(List<DiffLayout> newLayouts) {
+    /** Returns the indexes of the diffs in the order of coding. Those in which nothing expires come first, because they state the increments. */
+    int[] startReport(List<DiffLayout> newLayouts) {
         layouts = newLayouts;
         groupIndexes.clear();
         firstDiffIndexes.clear();
         lastDiffIndexes.clear();
+        IntArrayList order = new IntArrayList(layouts.size());
+        IntArrayList expiring = new IntArrayList();
         for (int index = 0; index < layouts.size(); index++) {
             groupIndexes.add(findOrAddGroup(index));
-            lastDiffIndexes.set(groupIndexes.getInt(index), index);
+            (layouts.get(index).draft.expiredShare() > 0 ? expiring : order).add(index);
         }
+        order.addAll(expiring);
+        order.forEach((int index) -> lastDiffIndexes.set(groupIndexes.getInt(index), index));
+        return order.toIntArray();
     }
 
     /** Codes the due counts of the diff at {@code diffIndex}, after those of the earlier diffs. A decoder sets them. */
@@ -50,7 +56,7 @@ final class DueCountCoder {
         int groupIndex = groupIndexes.getInt(diffIndex);
         SharedIncrements shared = groups.get(groupIndex);
         boolean usesIncrements = chooseIncrements(coder, layout, shared);
-        boolean sharesIncrements = diffIndex < lastDiffIndexes.getInt(groupIndex) && layout.draft.expiredShare() == 0;
+        boolean sharesIncrements = diffIndex != lastDiffIndexes.getInt(groupIndex) && layout.draft.expiredShare() == 0;
         ScaleFactor scaleFactor = new ScaleFactor();
         Entry entry = layout.draft.createEntryView();
         for (int position = 0; position < counts.size(); position++) {

@@ -26,10 +26,10 @@ final class SharedIncrements {
 
     /** Returns true if {@code later} covers the same events as {@code first}, as far as their coverage shows. */
     static boolean coversSameEvents(DiffLayout first, DiffLayout later) {
-        long added = later.getAddedProgress();
+        long added = later.getNewEvents().weight();
         return first.base.watermark() == later.base.watermark()
                 && first.draft.watermark() == later.draft.watermark()
-                && Math.abs(first.getAddedProgress() - added) <= added >> TOLERANCE_BITS;
+                && Math.abs(first.getNewEvents().weight() - added) <= added >> TOLERANCE_BITS;
     }
 
     void clear() {

@@ -198,7 +198,7 @@ public sealed interface Message {
             boolean isTick,
             long timeCode,
             List<RankingReport> rankings,
-            @Nullable SiteStatus status,
+            @Nullable StatusChange status,
             byte[] keyNames,
             List<byte[]> diffs)
             implements Message {}
@@ -222,12 +222,19 @@ public sealed interface Message {
     }
 
     /**
+     * A {@link SiteStatus} on a link.
+     *
+     * @param addedCounts by ranking index, how the event counts differ from those last sent in the session, or from zero
+     */
+    record StatusChange(long clockOffsetMs, int laggingSenders, SortedMap<Integer, EventCounts> addedCounts) {}
+
+    /**
      * What operators see of a site besides its certificates.
      *
      * @param clockOffsetMs the site's wall clock minus the leader's: see {@link ClockOffsets}
      * @param laggingSenders the followers of log files that have stopped or are behind
      * @param eventCounts by ranking id, for the rankings that have not counted every record
-     * @param labels by name; null on a link
+     * @param labels by name; null if they are unchanged
      */
     record SiteStatus(
             long clockOffsetMs,

@@ -9,22 +9,27 @@ import io.edgetopk.protocol.message.Message.RankingPlan;
 import io.edgetopk.protocol.message.Message.RankingReport;
 import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.message.Message.StatusChange;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.Labels;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * The frames that carry the rankings' opaque payloads: reports and plans. A tick of one ranking on schedule has a header
- * of one byte, and each further ranking adds four bits.
+ * of one byte. Rankings with consecutive indexes and otherwise equal fields are one run.
  */
 public final class ReportCodec {
     private static final long MAX_TIME_MS = 1L << 40;
     /** The code of an extra cut is this minus its age. */
     private static final long EXTRA_CUT_CODE = RankingReport.MISALIGNED_CUT - 1;
+
+    /** The typical width of the number of events between two statuses. */
+    private static final int ADDED_COUNT_ORDER = 14;
 
     /** Declaration order is part of the wire format. */
     private enum Kind {
@@ -36,23 +41,15 @@ public final class ReportCodec {
     private ReportCodec() {}
 
     static void writeReport(BitWriter writer, Report report) {
-        SiteStatus status = report.status();
+        StatusChange status = report.status();
         writer.writeEnum(status != null ? Kind.TICK_WITH_STATUS : report.isTick() ? Kind.TICK : Kind.REPLY);
         if (report.isTick()) {
             writer.writeSigned(report.timeCode(), 0);
         }
         if (status != null) {
-            writeStatus(writer, status);
+            writeStatusChange(writer, status);
         }
-        int nextIndex = 0;
-        for (RankingReport ranking : report.rankings()) {
-            writer.writeBoolean(true);
-            writer.writeSigned(ranking.rankingIndex() - nextIndex, 0);
-            writer.writeSigned(ranking.isExtraCut() ? EXTRA_CUT_CODE - ranking.sealAgeMs() : ranking.sealAgeMs(), 0);
-            writer.writeUnsigned(ranking.adoptedPlanCount());
-            nextIndex = ranking.rankingIndex() + 1;
-        }
-        writer.writeBoolean(false);
+        writeRankings(writer, report.rankings());
         writeKeyNames(writer, report.keyNames());
         writePayloads(writer, report.diffs());
     }
@@ -60,20 +57,8 @@ public final class ReportCodec {
     static Report readReport(BitReader reader) {
         Kind kind = reader.readEnum(Kind.class);
         long timeCode = kind == Kind.REPLY ? 0 : readTimeCode(reader);
-        SiteStatus status = kind == Kind.TICK_WITH_STATUS ? readStatus(reader) : null;
-        List<RankingReport> rankings = new ArrayList<>();
-        for (int nextIndex = 0; reader.readBoolean(); ) {
-            int index = checkIndex(nextIndex + reader.readSigned(0));
-            long ageCode = checkRange("sealAgeMs", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
-            boolean isExtraCut = ageCode <= EXTRA_CUT_CODE;
-            rankings.add(new RankingReport(
-                    index,
-                    isExtraCut ? EXTRA_CUT_CODE - ageCode : ageCode,
-                    reader.readInt("adoptedPlanCount"),
-                    isExtraCut));
-            nextIndex = index + 1;
-        }
-        checkRange("ranking count", rankings.size(), 0, RankingCatalog.MAX_ENTRIES);
+        StatusChange status = kind == Kind.TICK_WITH_STATUS ? readStatusChange(reader) : null;
+        List<RankingReport> rankings = readRankings(reader);
         return new Report(
                 kind != Kind.REPLY,
                 timeCode,
@@ -129,6 +114,110 @@ public final class ReportCodec {
         }
         return new SiteStatus(
                 clockOffsetMs, laggingSenders, eventCounts, reader.readBoolean() ? Labels.readLabels(reader) : null);
+    }
+
+    /** A single ranking has neither a run length nor a terminator, so that its header fits one byte. */
+    private static void writeRankings(BitWriter writer, List<RankingReport> rankings) {
+        int nextIndex = 0;
+        for (int start = 0; start < rankings.size(); ) {
+            RankingReport first = rankings.get(start);
+            int length = 1;
+            while (start + length < rankings.size()
+                    && rankings.get(start + length).equals(addToIndex(first, length))) {
+                length++;
+            }
+            writer.writeBoolean(true);
+            writer.writeSigned(first.rankingIndex() - nextIndex, 0);
+            writer.writeSigned(first.isExtraCut() ? EXTRA_CUT_CODE - first.sealAgeMs() : first.sealAgeMs(), 0);
+            writer.writeUnsigned(first.adoptedPlanCount());
+            if (start == 0) {
+                writer.writeBoolean(rankings.size() > 1);
+            }
+            if (rankings.size() == 1) {
+                return;
+            }
+            writer.writeUnsigned(length - 1L);
+            nextIndex = first.rankingIndex() + length;
+            start += length;
+        }
+        writer.writeBoolean(false);
+    }
+
+    private static List<RankingReport> readRankings(BitReader reader) {
+        List<RankingReport> rankings = new ArrayList<>();
+        for (int nextIndex = 0; reader.readBoolean(); ) {
+            int index = checkIndex(nextIndex + reader.readSigned(0));
+            long ageCode = checkRange("sealAgeMs", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
+            boolean isExtraCut = ageCode <= EXTRA_CUT_CODE;
+            RankingReport first = new RankingReport(
+                    index,
+                    isExtraCut ? EXTRA_CUT_CODE - ageCode : ageCode,
+                    reader.readInt("adoptedPlanCount"),
+                    isExtraCut);
+            if (rankings.isEmpty() && !reader.readBoolean()) {
+                return List.of(first);
+            }
+            int length = 1 + reader.readInt("run length", 0, RankingCatalog.MAX_ENTRIES - rankings.size() - 1);
+            for (int offset = 0; offset < length; offset++) {
+                rankings.add(addToIndex(first, offset));
+            }
+            nextIndex = index + length;
+        }
+        return rankings;
+    }
+
+    private static RankingReport addToIndex(RankingReport report, int offset) {
+        return new RankingReport(
+                checkIndex((long) report.rankingIndex() + offset),
+                report.sealAgeMs(),
+                report.adoptedPlanCount(),
+                report.isExtraCut());
+    }
+
+    /** Rankings over the same events have equal changes, which are written once. */
+    private static void writeStatusChange(BitWriter writer, StatusChange status) {
+        writer.writeSigned(status.clockOffsetMs(), 0);
+        writer.writeUnsigned(status.laggingSenders());
+        writer.writeUnsigned(status.addedCounts().size());
+        List<EventCounts> distinct = new ArrayList<>();
+        int nextIndex = 0;
+        for (Map.Entry<Integer, EventCounts> entry : status.addedCounts().entrySet()) {
+            EventCounts added = entry.getValue();
+            int position = distinct.indexOf(added);
+            writer.writeUnsigned((long) entry.getKey() - nextIndex);
+            writer.writeBoolean(position < 0);
+            if (position < 0) {
+                writer.writeSigned(added.counted(), ADDED_COUNT_ORDER);
+                writer.writeSigned(added.skipped(), 0);
+                writer.writeSigned(added.tooOld(), 0);
+                distinct.add(added);
+            } else {
+                writer.writeUnsigned(distinct.size() - 1L - position);
+            }
+            nextIndex = entry.getKey() + 1;
+        }
+    }
+
+    private static StatusChange readStatusChange(BitReader reader) {
+        long clockOffsetMs = reader.readSigned(0);
+        int laggingSenders = reader.readInt("laggingSenders");
+        SortedMap<Integer, EventCounts> addedCounts = new TreeMap<>();
+        List<EventCounts> distinct = new ArrayList<>();
+        int index = -1;
+        for (int remaining = reader.readInt("ranking count", 0, RankingCatalog.MAX_ENTRIES);
+                remaining > 0;
+                remaining--) {
+            index = checkIndex(index + 1 + reader.readUnsigned());
+            int distance = 0;
+            if (reader.readBoolean()) {
+                distinct.add(new EventCounts(
+                        reader.readSigned(ADDED_COUNT_ORDER), reader.readSigned(0), reader.readSigned(0)));
+            } else {
+                distance = reader.readInt("distance of the event counts", 0, distinct.size() - 1);
+            }
+            addedCounts.put(index, distinct.get(distinct.size() - 1 - distance));
+        }
+        return new StatusChange(clockOffsetMs, laggingSenders, addedCounts);
     }
 
     /** The last payload needs no length. */

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.ranking;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.MalformedDataException;
 
 /**
  * What became of the records that a ranking has seen. Those that fail its conditions are in none of the counts.
@@ -24,6 +25,14 @@ public record EventCounts(long counted, long skipped, long tooOld) {
 
     public EventCounts subtract(EventCounts other) {
         return new EventCounts(counted - other.counted, skipped - other.skipped, tooOld - other.tooOld);
+    }
+
+    /** Returns this instance, or throws {@link MalformedDataException} if {@link #write} could not write it. */
+    public EventCounts checkRanges() {
+        for (long count : new long[] {counted, skipped, tooOld}) {
+            MalformedDataException.checkRange("event count", count, 0, Coverage.MAX_PROGRESS);
+        }
+        return this;
     }
 
     public void write(BitWriter writer) {

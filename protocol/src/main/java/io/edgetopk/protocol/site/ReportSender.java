@@ -12,7 +12,7 @@ import io.edgetopk.protocol.link.LinkScheduler;
 import io.edgetopk.protocol.link.MessageSender;
 import io.edgetopk.protocol.message.Message.Bulk;
 import io.edgetopk.protocol.message.Message.Report;
-import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.message.Message.StatusChange;
 import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
@@ -64,7 +64,7 @@ final class ReportSender {
             Tick tick,
             boolean isTick,
             boolean isScheduled,
-            @Nullable SiteStatus status,
+            @Nullable StatusChange status,
             long nowMs,
             MessageSender link) {
         List<ReportPart> parts = sortForSharing(scheduler.takeRoutineParts(nowMs));
@@ -120,13 +120,13 @@ final class ReportSender {
         }
     }
 
-    /** Rankings of one projection share their increments. Those in which nothing expires come first, because they state them. */
+    /** Rankings of one projection share their increments, and consecutive indexes their header. */
     private static List<ReportPart> sortForSharing(List<ReportPart> parts) {
         List<RecordProjection> projections =
                 parts.stream().map(ReportPart::getProjection).distinct().toList();
         return parts.stream()
                 .sorted(Comparator.<ReportPart>comparingInt(part -> projections.indexOf(part.getProjection()))
-                        .thenComparing(part -> part.result().step().draft().expiredShare() > 0))
+                        .thenComparingInt(part -> part.source().index))
                 .toList();
     }
 
@@ -143,7 +143,7 @@ final class ReportSender {
     }
 
     private Report createReport(
-            Group group, Lane lane, Tick tick, boolean isTick, @Nullable SiteStatus status, long nowMs) {
+            Group group, Lane lane, Tick tick, boolean isTick, @Nullable StatusChange status, long nowMs) {
         List<ReportPart> parts = group.parts();
         List<Key> keys = group.payload().keys();
         byte[] keyNames = names.encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);

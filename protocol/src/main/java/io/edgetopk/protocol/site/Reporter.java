@@ -20,12 +20,13 @@ import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Schedule;
-import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.message.Message.StatusChange;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.LeaderClock.Tick;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,10 @@ final class Reporter {
     private long frameDeadlineMs = Long.MAX_VALUE;
 
     /** Null until the first tick, which replaces whatever status an earlier session left. */
-    private @Nullable SiteStatus sentStatus;
+    private @Nullable StatusChange sentStatus;
+
+    /** By ranking index, the event counts that the leader has. */
+    private final Map<Integer, EventCounts> sentEventCounts = new HashMap<>();
 
     private long nextStatusMs = Long.MIN_VALUE;
 
@@ -103,6 +107,7 @@ final class Reporter {
             if (!catalog.containsId(reporter.ranking.id())) {
                 reporter.close();
                 rankings.remove(reporter.index);
+                sentEventCounts.remove(reporter.index);
             } else {
                 catalog.entries().stream()
                         .filter(entry -> entry.id() == reporter.ranking.id())
@@ -249,30 +254,34 @@ final class Reporter {
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
     }
 
-    private @Nullable SiteStatus takeChangedStatus(Tick tick, long nowMs) {
+    private @Nullable StatusChange takeChangedStatus(Tick tick, long nowMs) {
         long clockOffsetMs = ClockOffsets.selectReported(
                 tick.clockDifferenceMs(), sentStatus == null ? 0 : sentStatus.clockOffsetMs());
         int laggingSenderCount = input.getSenders().laggingCount();
-        if (sentStatus != null
-                && nowMs < nextStatusMs
+        boolean isUnchanged = sentStatus != null
                 && laggingSenderCount == sentStatus.laggingSenders()
-                && clockOffsetMs == sentStatus.clockOffsetMs()) {
+                && clockOffsetMs == sentStatus.clockOffsetMs();
+        if (isUnchanged && nowMs < nextStatusMs) {
             return null;
         }
-        SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
+        SortedMap<Integer, EventCounts> addedCounts = new TreeMap<>();
         for (RankingReporter ranking : rankings.values()) {
             ranking.getCut()
                     .filter(cut -> cut.getCoverage().weighted()
                             || !cut.getEventCounts().equals(EventCounts.createComplete(cut.getCoverage())))
-                    .ifPresent(cut -> eventCounts.put(ranking.ranking.id(), cut.getEventCounts()));
+                    .map(Cut::getEventCounts)
+                    .ifPresent(counts -> {
+                        EventCounts sent = sentEventCounts.put(ranking.index, counts);
+                        if (!counts.equals(sent)) {
+                            addedCounts.put(ranking.index, sent == null ? counts : counts.subtract(sent));
+                        }
+                    });
         }
-        SiteStatus status = new SiteStatus(clockOffsetMs, laggingSenderCount, eventCounts, null);
-        if (status.equals(sentStatus)) {
+        if (isUnchanged && addedCounts.isEmpty()) {
             return null;
         }
-        nextStatusMs = eventCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
-
-        sentStatus = status;
-        return status;
+        nextStatusMs = addedCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
+        sentStatus = new StatusChange(clockOffsetMs, laggingSenderCount, addedCounts);
+        return sentStatus;
     }
 }

@@ -208,11 +208,15 @@ class GoldenFormatTest {
                 new FollowerNotice(4, "c2"),
                 new Probe()));
 
-        List<RankingReport> reports =
-                List.of(new RankingReport(3, 1500, 0), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
+        var added = new EventCounts(900, 2, -1);
+        var status = new Message.StatusChange(-3000, 2, new TreeMap<>(Map.of(1, added, 3, EventCounts.ZERO, 4, added)));
+        List<RankingReport> reports = List.of(
+                new RankingReport(3, 1500, 0),
+                new RankingReport(4, 1500, 0),
+                new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
         messages.addAll(List.of(
                 new Report(true, 0, List.of(new RankingReport(0, 0, 0)), null, NO_NAMES, List.of(PAYLOAD)),
-                new Report(true, 0, reports, createStatus(), NO_NAMES, List.of(PAYLOAD)),
+                new Report(true, 0, reports, status, NO_NAMES, List.of(PAYLOAD)),
                 new PlanUpdate(List.of(new RankingPlan(2, 0, PAYLOAD), new RankingPlan(0, 0, PAYLOAD)), NO_NAMES),
                 new ForkCheck(STREAM.incarnationId(), 1234),
                 new ForkFound(),

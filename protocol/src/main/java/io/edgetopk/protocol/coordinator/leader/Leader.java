@@ -360,7 +360,10 @@ public final class Leader {
         if (report.status() != null) {
             batcher.add(
                     new SetStatus(
-                            siteId, ClockOffsets.removeDelay(report.status(), arrivedAtMs - session.getReportedAtMs())),
+                            siteId,
+                            ClockOffsets.removeDelay(
+                                    session.applyStatusChange(report.status()),
+                                    arrivedAtMs - session.getReportedAtMs())),
                     proposeByMs);
         }
         reachability.handleReport(session, getNextTickMs(session), proposeByMs, arrivedAtMs);

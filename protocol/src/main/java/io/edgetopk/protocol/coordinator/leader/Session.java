@@ -25,10 +25,13 @@ import io.edgetopk.protocol.message.Message.Report;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Resumed;
 import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.message.Message.StatusChange;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.ranking.CatalogDelta;
+import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The leader's end of a session with one site: its clock, its rate limit, and a stream for each ranking. Not replicated. */
@@ -52,6 +57,7 @@ final class Session {
         final DelayMonitor.Cuts cuts = new DelayMonitor.Cuts(Session.this);
         long sequence;
         OptionalLong sealedAtMs = OptionalLong.empty();
+        EventCounts eventCounts = EventCounts.ZERO;
 
         RankingChannel(int index, int rankingId, StreamId streamId, PlanStream plans, long sequence) {
             this.index = index;
@@ -220,6 +226,23 @@ final class Session {
         return parts.stream()
                 .map(part -> createNextCertificate(part, tickTimeMs))
                 .toList();
+    }
+
+    /**
+     * Returns the status that {@code change} leads to, with the event counts that have changed.
+     *
+     * @throws MalformedDataException if one of them is out of range
+     */
+    SiteStatus applyStatusChange(StatusChange change) {
+        SortedMap<Integer, EventCounts> eventCounts = new TreeMap<>();
+        change.addedCounts().forEach((index, added) -> {
+            RankingChannel channel = channels.get(index);
+            if (channel != null) {
+                channel.eventCounts = channel.eventCounts.add(added).checkRanges();
+                eventCounts.put(channel.rankingId, channel.eventCounts);
+            }
+        });
+        return new SiteStatus(change.clockOffsetMs(), change.laggingSenders(), eventCounts, null);
     }
 
     /** Returns true if {@code report} has a ranking that was deleted too long ago to decode it, as after a pause of the site. */

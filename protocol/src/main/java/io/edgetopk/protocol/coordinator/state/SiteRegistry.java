@@ -202,7 +202,7 @@ public final class SiteRegistry {
         return site;
     }
 
-    /** Null labels are unchanged. A status omits the event counts of a ranking that the site has left, or has not sealed yet in its session. */
+    /** Null labels are unchanged. So are the event counts that a status omits. */
     void setStatus(SiteRecord site, SiteStatus status) {
         SiteStatus previous = site.status;
         site.status = status.labels() == null ? status.withLabels(previous.labels()) : status;
