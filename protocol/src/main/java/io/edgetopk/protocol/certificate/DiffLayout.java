@@ -63,6 +63,7 @@ final class DiffLayout {
         CertificateDiff diff = step.diff();
         Certificate draft = step.draft();
         EntryList entries = draft.getEntryList();
+        // A repair is identified by its position among the entries that have no due count.
         List<Integer> violations = new ArrayList<>();
         List<IndexedCount> packed = new ArrayList<>();
         ExactCounts counts = new ExactCounts();
@@ -75,7 +76,7 @@ final class DiffLayout {
                 packed.add(exact);
             }
             if (!isDue) {
-                violations.add(exact.index());
+                violations.add(exact.index() - (counts.size() - 1 - violations.size()));
             }
         }
         boolean isQuiet = previous != null
@@ -181,16 +182,13 @@ final class DiffLayout {
         Entry entry = draft.createEntryView();
         counts.reset(entryCount);
         int nextRepaired = repaired.nextSetBit(0);
+        int position = 0;
         for (int index = 0; index < entryCount; index++) {
-            boolean isDue = draft.isCountDue(entry.moveTo(index));
-            if (index == nextRepaired) {
-                nextRepaired = repaired.nextSetBit(index + 1);
-            } else if (!isDue) {
-                continue;
-            }
-            if (!removed.get(index)) {
-                boolean isPacked = !isDue || !entry.isReported();
-                counts.add(index, isPacked ? codec.readCount(reader, entry) : 0, !isPacked);
+            if (draft.isCountDue(entry.moveTo(index)) && !removed.get(index)) {
+                counts.add(index, entry.isReported() ? 0 : codec.readCount(reader, entry), entry.isReported());
+            } else if (position++ == nextRepaired) {
+                nextRepaired = repaired.nextSetBit(position);
+                counts.add(index, codec.readCount(reader, entry), /* isDue= */ false);
             }
         }
     }

@@ -116,7 +116,6 @@ public final class ReportCodec {
                 clockOffsetMs, laggingSenders, eventCounts, reader.readBoolean() ? Labels.readLabels(reader) : null);
     }
 
-    /** A single ranking has neither a run length nor a terminator, so that its header fits one byte. */
     private static void writeRankings(BitWriter writer, List<RankingReport> rankings) {
         int nextIndex = 0;
         for (int start = 0; start < rankings.size(); ) {
@@ -126,15 +125,13 @@ public final class ReportCodec {
                     && rankings.get(start + length).equals(addToIndex(first, length))) {
                 length++;
             }
+            boolean isUsual = first.equals(new RankingReport(nextIndex, 0, 0));
             writer.writeBoolean(true);
-            writer.writeSigned(first.rankingIndex() - nextIndex, 0);
-            writer.writeSigned(first.isExtraCut() ? EXTRA_CUT_CODE - first.sealAgeMs() : first.sealAgeMs(), 0);
-            writer.writeUnsigned(first.adoptedPlanCount());
-            if (start == 0) {
-                writer.writeBoolean(rankings.size() > 1);
-            }
-            if (rankings.size() == 1) {
-                return;
+            writer.writeBoolean(isUsual);
+            if (!isUsual) {
+                writer.writeSigned(first.rankingIndex() - nextIndex, 0);
+                writer.writeSigned(first.isExtraCut() ? EXTRA_CUT_CODE - first.sealAgeMs() : first.sealAgeMs(), 0);
+                writer.writeUnsigned(first.adoptedPlanCount());
             }
             writer.writeUnsigned(length - 1L);
             nextIndex = first.rankingIndex() + length;
@@ -146,24 +143,22 @@ public final class ReportCodec {
     private static List<RankingReport> readRankings(BitReader reader) {
         List<RankingReport> rankings = new ArrayList<>();
         for (int nextIndex = 0; reader.readBoolean(); ) {
-            int index = checkIndex(nextIndex + reader.readSigned(0));
-            long ageCode = checkRange("sealAgeMs", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
-            boolean isExtraCut = ageCode <= EXTRA_CUT_CODE;
-            RankingReport first = new RankingReport(
-                    index,
-                    isExtraCut ? EXTRA_CUT_CODE - ageCode : ageCode,
-                    reader.readInt("adoptedPlanCount"),
-                    isExtraCut);
-            if (rankings.isEmpty() && !reader.readBoolean()) {
-                return List.of(first);
-            }
+            RankingReport first = reader.readBoolean() ? new RankingReport(nextIndex, 0, 0) : readRanking(reader, nextIndex);
             int length = 1 + reader.readInt("run length", 0, RankingCatalog.MAX_ENTRIES - rankings.size() - 1);
             for (int offset = 0; offset < length; offset++) {
                 rankings.add(addToIndex(first, offset));
             }
-            nextIndex = index + length;
+            nextIndex = first.rankingIndex() + length;
         }
         return rankings;
+    }
+
+    private static RankingReport readRanking(BitReader reader, int nextIndex) {
+        int index = checkIndex(nextIndex + reader.readSigned(0));
+        long ageCode = checkRange("sealAgeMs", reader.readSigned(0), -MAX_TIME_MS, MAX_TIME_MS);
+        boolean isExtraCut = ageCode <= EXTRA_CUT_CODE;
+        return new RankingReport(
+                index, isExtraCut ? EXTRA_CUT_CODE - ageCode : ageCode, reader.readInt("adoptedPlanCount"), isExtraCut);
     }
 
     private static RankingReport addToIndex(RankingReport report, int offset) {
