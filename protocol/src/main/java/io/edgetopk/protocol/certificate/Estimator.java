@@ -49,6 +49,15 @@ final class Estimator {
 
     private static final double MIN_STOPPED_TICKS = 8;
 
+    /** At an expiry, a constant count shows that only if the expected growth is this many times the expected loss. */
+    private static final double MIN_STOPPED_GROWTH_PER_EXPIRY = 4;
+
+    /** A count of fewer events often stays constant by chance, so it may still lose some with the next pane. */
+    private static final double MIN_DENSE_EVENTS = 20;
+
+    /** One pane with fewer events of a key predicts the next worse than the mean share does. */
+    private static final double MIN_SHARE_EVENTS = 10;
+
     /** The least gain of the filter of a key's share of expired weight. */
     private static final double EXPIRY_GAIN = 0.3;
 
@@ -139,7 +148,10 @@ final class Estimator {
         double growthVariance = entry.dispersion() * expected;
         double expiryVariance = getExpiryVariance(entry, draft);
         double variance = growthVariance + expiryVariance + (double) entry.dispersion() * entry.dispersion();
-        double growthPart = expiryVariance > 0 ? growthVariance / (growthVariance + expiryVariance) : 1;
+        // A count that has drifted out of its guard shows nothing about the last pane.
+        boolean showsExpiry = expiryVariance > 0 && Math.abs(residual) >= 2.0 * draft.getGuardWidth(entry);
+        boolean isSparse = count < MIN_DENSE_EVENTS * entry.dispersion();
+        double growthPart = showsExpiry ? growthVariance / (growthVariance + expiryVariance) : 1;
         double surprise = residual * residual / variance;
         double surpriseGain = surprise * surprise / (surprise * surprise + HALF_GAIN_FOURTH_POWER);
         long error = draft.getRoundingError(entry);
@@ -149,8 +161,8 @@ final class Estimator {
         double dispersion = entry.dispersion();
         int sampleCount = entry.dispersionSampleCount();
         double tickCount = (double) elapsed / Math.max(1, draft.progressPerTick());
-        boolean hasStopped = Math.abs(count - entry.anchorCount()) <= error + entry.getAnchorError()
-                && expired == 0
+        boolean hasStopped = Math.abs(count - entry.anchorCount() - Math.round(expired)) <= error + entry.getAnchorError()
+                && (MIN_STOPPED_GROWTH_PER_EXPIRY * expired <= expected || (slope == 0 && !isSparse))
                 && (slope == 0 || expected >= MIN_STOPPED_EVENTS * dispersion || tickCount > MIN_STOPPED_TICKS);
         if (elapsed > 0 && hasStopped) {
             slope = 0;
@@ -173,7 +185,11 @@ final class Estimator {
             }
         }
         double expiryShare = entry.expiryShare();
-        if (draft.getExpiredWeight() > 0) {
+        boolean keepsMeanShare =
+                expiryShare == Entry.UNKNOWN_SHARE && surpriseGain < 0.5 && expired < MIN_SHARE_EVENTS * dispersion;
+        if (elapsed > 0 && hasStopped && !isSparse) {
+            expiryShare = 0;
+        } else if (showsExpiry && !keepsMeanShare && draft.getExpiredWeight() > 0) {
             double gain = expiryShare == Entry.UNKNOWN_SHARE ? 1 : EXPIRY_GAIN + (1 - EXPIRY_GAIN) * surpriseGain;
             expiryShare = Doubles.max(
                     0, Doubles.min(1, (expired - gain * residual * (1 - growthPart)) / draft.getExpiredWeight()));
@@ -184,6 +200,10 @@ final class Estimator {
 
     /** Subtracts from {@code entry} its expected part of {@code expiredWeight}, which is {@code expiredShare} of the total. */
     static void subtractExpired(Entry entry, long progress, long expiredWeight, long expiredShare) {
+        if (expiredShare > FixedPointRatio.ONE / 2) {
+            // A period has ended, which takes every key's count.
+            entry.setDetails(Entry.UNKNOWN_SHARE, entry.getAnchorError());
+        }
         long estimate = Math.max(0, entry.estimateAt(progress));
         long expired = entry.expiryShare() == Entry.UNKNOWN_SHARE
                 ? FixedPointRatio.multiply(expiredShare, estimate)
@@ -233,6 +253,9 @@ final class Estimator {
             BORDER_NOISE_DEVIATIONS,
             MIN_FIRST_BORDER,
             MIN_DUE_EVENTS,
+            MIN_STOPPED_GROWTH_PER_EXPIRY,
+            MIN_DENSE_EVENTS,
+            MIN_SHARE_EVENTS,
             DIVISOR_DEVIATIONS,
             RISING_RATE_CHANGE,
             MIN_GUARD_LEVEL_AT_EXPIRY,
