@@ -143,7 +143,8 @@ public final class ReportCodec {
     private static List<RankingReport> readRankings(BitReader reader) {
         List<RankingReport> rankings = new ArrayList<>();
         for (int nextIndex = 0; reader.readBoolean(); ) {
-            RankingReport first = reader.readBoolean() ? new RankingReport(nextIndex, 0, 0) : readRanking(reader, nextIndex);
+            RankingReport first =
+                    reader.readBoolean() ? new RankingReport(nextIndex, 0, 0) : readRanking(reader, nextIndex);
             int length = 1 + reader.readInt("run length", 0, RankingCatalog.MAX_ENTRIES - rankings.size() - 1);
             for (int offset = 0; offset < length; offset++) {
                 rankings.add(addToIndex(first, offset));

@@ -13,8 +13,8 @@ class ExpiryEstimateTest {
     private static final long TICK_EVENTS = 10_000;
     private static final long WINDOW_EVENTS = 60 * TICK_EVENTS;
 
-    private Certificate certificate =
-            Certificate.EMPTY.adopt(new Plan(false, new Limits(FixedPointRatio.ONE / 1500, 100, false), List.of(), List.of()));
+    private Certificate certificate = Certificate.EMPTY.adopt(
+            new Plan(false, new Limits(FixedPointRatio.ONE / 1500, 100, false), List.of(), List.of()));
     private long tick;
     private int reportedCount;
 
@@ -53,7 +53,8 @@ class ExpiryEstimateTest {
         long progress = certificate.coverage().progress();
 
         Certificate draft = certificate.advanceTo(
-                new Coverage(1, progress + 1000, progress + 1000, 1000, false, false, 70_000, 72_000, List.of()), TICK_EVENTS);
+                new Coverage(1, progress + 1000, progress + 1000, 1000, false, false, 70_000, 72_000, List.of()),
+                TICK_EVENTS);
 
         assertThat(draft.getEstimate(draft.entries().get(0))).isLessThan(5);
     }
@@ -82,7 +83,16 @@ class ExpiryEstimateTest {
         long paneCount = (tick + 1) / 2;
         long total = progress - 2 * paneCount * TICK_EVENTS;
         return certificate.advanceTo(
-                new Coverage(1, progress, progress, total, false, false, 2000 * paneCount, 2000 * paneCount + 62_000, List.of()),
+                new Coverage(
+                        1,
+                        progress,
+                        progress,
+                        total,
+                        false,
+                        false,
+                        2000 * paneCount,
+                        2000 * paneCount + 62_000,
+                        List.of()),
                 TICK_EVENTS);
     }
 
