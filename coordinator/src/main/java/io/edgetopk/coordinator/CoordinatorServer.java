@@ -7,6 +7,8 @@ import io.edgetopk.coordinator.admin.AdminApi;
 import io.edgetopk.coordinator.admin.QueryApi;
 import io.edgetopk.coordinator.admin.RankingAdmission;
 import io.edgetopk.coordinator.admin.RevisionApi;
+import io.edgetopk.coordinator.admin.RevocationApi;
+import io.edgetopk.coordinator.admin.TokenApi;
 import io.edgetopk.coordinator.history.AnswerHistory;
 import io.edgetopk.coordinator.history.PeriodDriver;
 import io.edgetopk.coordinator.history.PeriodHistory;
@@ -38,6 +40,7 @@ import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
 import io.edgetopk.transport.Metrics;
+import io.edgetopk.transport.Reloadable;
 import io.edgetopk.transport.http.AccessScope;
 import io.edgetopk.transport.http.HttpServer;
 import io.edgetopk.transport.http.Response;
@@ -78,6 +81,7 @@ public final class CoordinatorServer implements Closeable {
             "edgetopk_raft_commit_seconds", "Time to commit and apply a batch of reports.", COMMIT_SECONDS_BUCKETS);
     private final LinkCounters linkCounters = new LinkCounters();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    final Router router = new Router();
     final RecentStates recentStates = new RecentStates();
     private final CoordinatorProtocolDriver driver;
     final RaftReplica replica;
@@ -88,6 +92,7 @@ public final class CoordinatorServer implements Closeable {
     private final PeriodDriver periodDriver;
     private final QueryMaintenance queryMaintenance;
     private final SitePortMonitor sitePortMonitor;
+    private final Reloadable.Polling reloading;
 
     /** Separate groups, so that many readers cannot delay the sites' reports. */
     final EventLoops linkLoops;
@@ -123,6 +128,7 @@ public final class CoordinatorServer implements Closeable {
                 this::collectPeriodReports);
         queryMaintenance = new QueryMaintenance(replica, driver);
         sitePortMonitor = new SitePortMonitor(replica, driver::getLinkCount, this::findRelayTarget);
+        reloading = credentials.startReloading();
         linkLoops = new EventLoops("links", IO_THREAD_COUNT);
         httpLoops = new EventLoops("http", IO_THREAD_COUNT);
     }
@@ -151,6 +157,7 @@ public final class CoordinatorServer implements Closeable {
 
     @Override
     public void close() throws IOException {
+        reloading.close();
         sitePortMonitor.close();
         httpLoops.close();
         linkLoops.close();
@@ -176,9 +183,8 @@ public final class CoordinatorServer implements Closeable {
         queryMaintenance.start();
         var status = new StatusReader(replica, recentStates::getLatest, answerHistory);
         registerMetrics();
-        var router = new Router();
         var rankingRouter = new RankingRouter(router, reader);
-        new ReadApi(rankingRouter, streams).addRoutes();
+        new ReadApi(rankingRouter, streams, driver::getCatalog).addRoutes();
         new HistoryApi(answerHistory, periodHistory).addRoutes(rankingRouter);
         new CountApi(replica, driver).addRoutes(rankingRouter);
         router.addRoute(
@@ -194,6 +200,13 @@ public final class CoordinatorServer implements Closeable {
                         new RankingAdmission(driver::readCapacity))
                 .addRoutes(router);
         new QueryApi(replica, driver, rankingRouter, recentStates::getLatest).addRoutes(router);
+        new RevocationApi(replica, driver, recentStates::getLatest).addRoutes(router);
+        new TokenApi(
+                        replica,
+                        driver::getTokens,
+                        reader,
+                        !settings.http().tokens().isEmpty())
+                .addRoutes(router);
         new RevisionApi(replica, driver).addRoutes(router);
         new Dashboard(() -> replica.createReport().collectMembers().values()).addRoutes(router);
         Listener http = HttpServer.start(httpLoops, settings.http(), router, metrics);
@@ -220,6 +233,15 @@ public final class CoordinatorServer implements Closeable {
                 driver::getLateCounts);
         metrics.addGauge("edgetopk_streams", "Open streams of answers.", streams::getStreamCount);
         credentials.registerMetrics(metrics);
+        metrics.addGauge(
+                "edgetopk_site_certificate_expiry_timestamp_seconds",
+                "When the certificate of a site's link to this replica expires.",
+                "site",
+                () -> driver.listCertificates()
+                        .collect(Collectors.toMap(
+                                certificate -> certificate.identity().id(),
+                                certificate -> certificate.expiryTime().getEpochSecond(),
+                                Math::min)));
     }
 
     private JsonNode createDetails() {

@@ -64,6 +64,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** The bytes of every message and command.  */
@@ -109,6 +110,10 @@ class GoldenFormatTest {
         updates.add(new Command.ConfirmProcess("s1", 2, STREAM.incarnationId(), 3));
         StringBuilder text = new StringBuilder();
         for (Command command : List.of(
+                new Command.CreateToken(new NamedToken(
+                        "acme", "00ff", NamedToken.Scope.READ, new TreeSet<>(List.of("a", "b")), 1_750_000_000_000L)),
+                new Command.RevokeToken("acme"),
+                new Command.Revoke("s1", 1_750_000_000_000L, true),
                 new Batch(4, 9, new CoordinatorSettings(100, true, 4000), List.of(5), updates),
                 new Initialize(77, 32, List.of("s1")),
                 new PutRanking("errors", DEFINITION, new OmittedSettings(true, false, false, true, false)),
@@ -135,7 +140,8 @@ class GoldenFormatTest {
                         MERGED_LOG.logId(),
                         MERGED_LOG.watermark(),
                         LABELS,
-                        new RegisteredMerge(11, LABELS, MERGED_LOG))));
+                        new RegisteredMerge(11, LABELS, MERGED_LOG),
+                        1_750_000_000_000L)));
     }
 
     private static SiteStatus createStatus() {
@@ -208,11 +214,16 @@ class GoldenFormatTest {
                 new FollowerNotice(4, "c2"),
                 new Probe()));
 
-        List<RankingReport> reports =
-                List.of(new RankingReport(3, 1500, 0), new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
+        var added = new EventCounts(900, 2, -1);
+        var status = new Message.StatusChange(
+                -3000, 2, new TreeMap<>(Map.of(1, added, 3, EventCounts.ZERO, 4, added)), 3 << 20);
+        List<RankingReport> reports = List.of(
+                new RankingReport(3, 1500, 0),
+                new RankingReport(4, 1500, 0),
+                new RankingReport(1, RankingReport.MISALIGNED_CUT, 2));
         messages.addAll(List.of(
                 new Report(true, 0, List.of(new RankingReport(0, 0, 0)), null, NO_NAMES, List.of(PAYLOAD)),
-                new Report(true, 0, reports, createStatus(), NO_NAMES, List.of(PAYLOAD)),
+                new Report(true, 0, reports, status, NO_NAMES, List.of(PAYLOAD)),
                 new PlanUpdate(List.of(new RankingPlan(2, 0, PAYLOAD), new RankingPlan(0, 0, PAYLOAD)), NO_NAMES),
                 new ForkCheck(STREAM.incarnationId(), 1234),
                 new ForkFound(),

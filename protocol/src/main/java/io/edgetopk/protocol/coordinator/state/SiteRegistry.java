@@ -202,7 +202,7 @@ public final class SiteRegistry {
         return site;
     }
 
-    /** Null labels are unchanged. A status omits the event counts of a ranking that the site has left, or has not sealed yet in its session. */
+    /** Null labels are unchanged. So are the event counts that a status omits. */
     void setStatus(SiteRecord site, SiteStatus status) {
         SiteStatus previous = site.status;
         site.status = status.labels() == null ? status.withLabels(previous.labels()) : status;
@@ -396,10 +396,12 @@ public final class SiteRegistry {
             site.checkInvariants();
             SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();
-            SiteEntry entry = site.toEntry(revision);
+            long revokedBeforeMs = rankings.catalog.getRevokedBeforeMs(site.id);
+            SiteEntry entry = site.toEntry(revision, revokedBeforeMs);
             boolean isChanged = saved == null ? entry.hasEnded() || entry.generation() > 1 : !entry.equals(saved);
             if (isChanged && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
-                changed.add(site.toEntry(Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra))));
+                changed.add(site.toEntry(
+                        Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)), revokedBeforeMs));
             }
         }
         rankings.catalog = rankings.catalog.withSites(changed);
