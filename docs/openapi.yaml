@@ -493,7 +493,7 @@ paths:
         - {name: at, in: query, schema: {type: string, format: date-time}}
         - name: period
           in: query
-          description: A time within the hour or day of a calendar ranking, or `last` for the last one that has ended.
+          description: A time within the period of a calendar ranking, or `last` for the last one that has ended.
           schema: {type: string}
         - {name: key, in: query, schema: {type: string}, example: /a}
         - {name: from, in: query, description: By default 24 hours before to., schema: {type: string, format: date-time}}
@@ -1263,7 +1263,7 @@ components:
         separator: {type: string, default: ""}
         where: {type: array, items: {type: string}, description: "Conditions that must all hold, each a field, an operator and a value: = != < <= > >=, ^= for a prefix, $= for a suffix, *= for a substring, their negations !^= !$= !*=, and 'in' or 'not in' with a list of texts and networks."}
         weight: {type: string}
-        window: {type: string, default: all}
+        window: {type: string, default: all, description: "all; a duration from 10s to 7d; or the calendar period hour, day, week (from Monday) or month."}
         step: {type: string}
         time_zone: {type: string}
         grace: {type: string, default: 1m, description: From 0s to 1d. How long after a calendar period its events still count in its final answer.}

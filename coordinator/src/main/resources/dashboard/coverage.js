@@ -107,5 +107,5 @@ export function getStartTime({ created_at: createdAt, counted_from: countedFrom,
 
 /** @param {Definition | undefined} definition */
 export function hasCalendarWindow(definition) {
-  return definition?.window === "hour" || definition?.window === "day";
+  return ["hour", "day", "week", "month"].includes(definition?.window ?? "");
 }

@@ -142,7 +142,8 @@ export function formatDefinition({
   sites,
 }) {
   const period = `per ${window} (${zone})`;
-  const range = { all: "over all time", hour: period, day: period }[window] ?? `in the last ${window}`;
+  const ranges = { all: "over all time", hour: period, day: period, week: period, month: period };
+  const range = /** @type {Record<string, string>} */ (ranges)[window] ?? `in the last ${window}`;
   const labels = Object.entries(sites ?? {}).map(([name, value]) => `${name}=${value}`);
   return [
     `${weight ? `Sum of ${weight}` : "Events"} by ${key.join(" and ")} ${range}`,

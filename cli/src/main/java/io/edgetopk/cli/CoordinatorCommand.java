@@ -2,6 +2,7 @@ package io.edgetopk.cli;
 
 import io.edgetopk.coordinator.CoordinatorServer;
 import io.edgetopk.coordinator.ServerSettings;
+import io.edgetopk.coordinator.history.HistoryRetention;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.transport.Addresses;
@@ -78,6 +79,13 @@ final class CoordinatorCommand implements Callable<Integer> {
             description = "How long each ranking's answers, one a minute, are kept. Default: ${DEFAULT-VALUE}.")
     private Duration historyRetention;
 
+    @Option(
+            names = "--final-retention",
+            paramLabel = "DURATION",
+            description =
+                    "How long the final answers of calendar periods are kept. Default: 400d, or --history-retention if that is longer.")
+    private @Nullable Duration finalRetention;
+
     @Mixin
     private HttpServerOptions httpOptions = new HttpServerOptions(7000);
 
@@ -95,7 +103,9 @@ final class CoordinatorCommand implements Callable<Integer> {
                 PeerList.parse(peers),
                 raftListenAddress == null ? null : Addresses.parse(raftListenAddress),
                 (int) Math.min(electionTimeout.toMillis(), Integer.MAX_VALUE),
-                historyRetention,
+                finalRetention == null
+                        ? HistoryRetention.createDefault(historyRetention)
+                        : new HistoryRetention(historyRetention, finalRetention),
                 new CoordinatorSettings(k, exactCounts, maxTrackedEntries, MEMORY_UNITS));
         CoordinatorServer.start(settings).awaitFailure();
         return 0;

@@ -21,7 +21,8 @@ final class RankingsCommand {
         @Option(
                 names = "--window",
                 paramLabel = "WINDOW",
-                description = "all; a duration from 10s to 7d; or hour or day for the calendar period. Default: all.")
+                description =
+                        "all; a duration from 10s to 7d; or hour, day, week (from Monday) or month for the calendar period. Default: all.")
         private String window;
 
         @Option(

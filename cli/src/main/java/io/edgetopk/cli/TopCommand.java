@@ -84,7 +84,7 @@ final class TopCommand implements Callable<Integer> {
             names = "--period",
             paramLabel = "TIME|last",
             description =
-                    "Show the final answer of the hour or day that contains this time, or of the last one that has ended.")
+                    "Show the final answer of the calendar period that contains this time, or of the last one that has ended.")
     private @Nullable String period;
 
     /** The ranking's entry in the list of rankings, as last read. */

@@ -123,7 +123,7 @@ public final class CoordinatorServer implements Closeable {
         periodDriver = new PeriodDriver(
                 replica,
                 periodHistory,
-                settings.historyRetention(),
+                settings.historyRetention().samples(),
                 () -> recentStates.getLatest().periods(),
                 this::collectPeriodReports);
         queryMaintenance = new QueryMaintenance(replica, driver);

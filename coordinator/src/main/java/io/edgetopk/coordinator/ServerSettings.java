@@ -1,10 +1,10 @@
 package io.edgetopk.coordinator;
 
+import io.edgetopk.coordinator.history.HistoryRetention;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.transport.http.HttpSettings;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +23,8 @@ public record ServerSettings(
         Map<String, InetSocketAddress> peers,
         @Nullable InetSocketAddress raftListenAddress,
         int electionTimeoutMs,
-        Duration historyRetention,
+        HistoryRetention historyRetention,
         CoordinatorSettings ranking) {
-
-    public ServerSettings {
-        if (historyRetention.toHours() < 1) {
-            throw new IllegalArgumentException(
-                    "history retention=" + historyRetention.toSeconds() + "s must be at least 1h");
-        }
-    }
 
     InetSocketAddress getRaftAddress() {
         InetSocketAddress address = peers.get(id);

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.coordinator.history.HistoryRetention;
 import io.edgetopk.coordinator.history.HourFiles;
 import io.edgetopk.coordinator.history.PeriodDriver;
 import io.edgetopk.coordinator.history.PeriodHistory;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HistoryCopyTest {
     private static final String RANKING_PATH = "/v1/rankings/default";
     private static final String DIRECTORY_NAME = "default.0";
+
+    private static final HistoryRetention RETENTION = HistoryRetention.createDefault(Duration.ofDays(1));
 
     private final Instant storedTime = Instant.now().minus(Duration.ofHours(3));
 
@@ -97,8 +100,8 @@ class HistoryCopyTest {
             TopK expected = initializeCluster(cluster);
             cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/daily", "{\"window\": \"day\"}");
             String periods = cluster.getState("c1").rankings().get("daily").getPeriodDirectory();
-            try (var history = new AnswerHistory(
-                            directory.resolve("other/history"), Duration.ofDays(1), cluster.getReplica("c1"));
+            try (var history =
+                            new AnswerHistory(directory.resolve("other/history"), RETENTION, cluster.getReplica("c1"));
                     var driver = new PeriodDriver(
                             cluster.getReplica("c1"),
                             new PeriodHistory(history),
@@ -125,14 +128,38 @@ class HistoryCopyTest {
     }
 
     @Test
+    void finalAnswersAreKeptAndCopiedFor400DaysAndSamplesForTheirOwnRetention() throws Exception {
+        try (var cluster = new TestCoordinators(directory, "c1", "c2")) {
+            TopK answer = initializeCluster(cluster);
+            cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/monthly", "{\"window\": \"month\"}");
+            String periods = cluster.getState("c1").rankings().get("monthly").getPeriodDirectory();
+            long keptMs = storedTime.minus(Duration.ofDays(399)).toEpochMilli();
+            long expiredMs = storedTime.minus(Duration.ofDays(401)).toEpochMilli();
+            openFiles("c2").addAnswers(periods, new TreeMap<>(Map.of(keptMs, answer)));
+            openFiles("other").addAnswers(periods, new TreeMap<>(Map.of(expiredMs, answer)));
+            openFiles("other").addAnswers(DIRECTORY_NAME, new TreeMap<>(Map.of(keptMs, answer)));
+
+            try (var history =
+                    new AnswerHistory(directory.resolve("other/history"), RETENTION, cluster.getReplica("c1"))) {
+                history.setRankings(Set.of(periods, DIRECTORY_NAME), true, System.currentTimeMillis());
+                await().atMost(TIMEOUT).until(() -> history.isCopied(periods) && history.isCopied(DIRECTORY_NAME));
+            }
+
+            assertThat(openFiles("other").findAnswer(periods, keptMs)).isPresent();
+            assertThat(openFiles("other").findAnswer(periods, expiredMs)).isEmpty();
+            assertThat(openFiles("other").findAnswer(DIRECTORY_NAME, keptMs)).isEmpty();
+        }
+    }
+
+    @Test
     void answerThatAPeerIsStillWritingIsCopied() throws Exception {
         var pendingAnswer = new CompletableFuture<TopK>();
         try (var cluster = new TestCoordinators(directory, "c1", "c2")) {
             TopK expected = initializeCluster(cluster);
             var unused =
                     cluster.getHistory("c2").addAnswer(DIRECTORY_NAME, storedTime.toEpochMilli(), pendingAnswer::join);
-            try (var history = new AnswerHistory(
-                    directory.resolve("other/history"), Duration.ofDays(1), cluster.getReplica("c1"))) {
+            try (var history =
+                    new AnswerHistory(directory.resolve("other/history"), RETENTION, cluster.getReplica("c1"))) {
                 history.setRankings(Set.of(DIRECTORY_NAME), true, 0);
                 pendingAnswer.completeOnTimeout(expected, 4, TimeUnit.SECONDS);
 
@@ -151,8 +178,8 @@ class HistoryCopyTest {
             cluster.sendPost("c1", "/v1/admin/init", "");
             cluster.awaitAnswer("c2", RANKING_PATH, answer -> true);
             long skippedIndex = cluster.getReplica("c2").getAppliedIndex() + 20;
-            try (var history = new AnswerHistory(
-                    directory.resolve("other/history"), Duration.ofDays(1), cluster.getReplica("c1"))) {
+            try (var history =
+                    new AnswerHistory(directory.resolve("other/history"), RETENTION, cluster.getReplica("c1"))) {
                 history.markIncomplete(skippedIndex);
                 history.setRankings(Set.of(DIRECTORY_NAME), true, 0);
                 await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> !history.isCopied(DIRECTORY_NAME));

@@ -6,6 +6,7 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.coordinator.history.AnswerHistory;
+import io.edgetopk.coordinator.history.HistoryRetention;
 import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.ReplicaSettings;
 import io.edgetopk.coordinator.state.AppliedState;
@@ -75,7 +76,7 @@ public final class TestCoordinators implements AutoCloseable {
                             peers,
                             null,
                             ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS,
-                            Duration.ofDays(1),
+                            HistoryRetention.createDefault(Duration.ofDays(1)),
                             new CoordinatorSettings(2, true, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)));
             startServer(id);
         }

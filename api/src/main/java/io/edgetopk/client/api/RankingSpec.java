@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the fields that form the key, joined by {@code separator}
  * @param where conditions that must all hold, such as {@code status>=500}
  * @param weight the field that is summed in place of 1
- * @param window {@code all}, a duration such as {@code 5m}, or the calendar period {@code hour} or {@code day}
+ * @param window {@code all}, a duration such as {@code 5m}, or the calendar period {@code hour}, {@code day}, {@code week} or {@code month}
  * @param step how far the start of a duration window moves at a time
  * @param timeZone of a calendar period
  * @param sites the labels that a site must all have to be ranked

@@ -8,7 +8,6 @@ import io.edgetopk.coordinator.replication.RaftReplica;
 import io.edgetopk.coordinator.replication.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
@@ -53,7 +52,7 @@ public final class AnswerHistory implements AutoCloseable {
     private record Catalog(Set<String> rankings, boolean isComplete, long expiryTimeMs) {}
 
     private final HourFiles files;
-    private final long retentionMs;
+    private final HistoryRetention retention;
     private final RaftReplica replica;
     private final HourTransfer transfer;
     private final ScheduledExecutorService writeThread = createPool("history-write", 1);
@@ -77,9 +76,9 @@ public final class AnswerHistory implements AutoCloseable {
 
     private Set<String> failures = new HashSet<>();
 
-    public AnswerHistory(Path directory, Duration retention, RaftReplica replica) {
+    public AnswerHistory(Path directory, HistoryRetention retention, RaftReplica replica) {
         this.files = new HourFiles(directory, this::markIncomplete);
-        this.retentionMs = retention.toMillis();
+        this.retention = retention;
         this.replica = replica;
         transfer = new HourTransfer(
                 files, replica.getPeerCalls(), replica::getAppliedIndex, peerThreads, this::awaitWrites);
@@ -89,7 +88,7 @@ public final class AnswerHistory implements AutoCloseable {
 
     /**
      * Sets the rankings that exist as of a log entry. The others are deleted, and so are the answers that are older than
-     * the retention both at {@code expiryTimeMs} and on this replica's clock.
+     * their retention both at {@code expiryTimeMs} and on this replica's clock.
      *
      * @param isComplete false while a rebuilt cluster may recover more rankings, during which nothing is deleted
      */
@@ -176,10 +175,20 @@ public final class AnswerHistory implements AutoCloseable {
         return files;
     }
 
-    /** Returns the start of the retention, which is negative while the time is unknown or the expiry is suspended. */
-    long getOldestTimeMs() {
+    /** Returns the start of the retention of final answers, which is negative while the time is unknown or the expiry is suspended. */
+    long getOldestFinalTimeMs() {
+        return getExpiryTimeMs() - retention.finalAnswers().toMillis();
+    }
+
+    private long getExpiryTimeMs() {
         Catalog current = catalog;
-        return Math.min(current == null ? 0 : current.expiryTimeMs(), System.currentTimeMillis()) - retentionMs;
+        return Math.min(current == null ? 0 : current.expiryTimeMs(), System.currentTimeMillis());
+    }
+
+    private long getOldestTimeMs(String ranking, long expiryTimeMs) {
+        return expiryTimeMs
+                - (PeriodHistory.isPeriodDirectory(ranking) ? retention.finalAnswers() : retention.samples())
+                        .toMillis();
     }
 
     /** Waits for a write in progress, so that another process may take the directory. */
@@ -227,16 +236,16 @@ public final class AnswerHistory implements AutoCloseable {
         Catalog current = catalog;
         Set<String> rankings = current == null ? Set.of() : current.rankings();
         if (current != null) {
-            long oldestMs = getOldestTimeMs();
+            long expiryTimeMs = getExpiryTimeMs();
             try {
                 if (current.isComplete()) {
-                    deleteObsoleteFiles(directories, rankings, oldestMs);
+                    deleteObsoleteFiles(directories, rankings, expiryTimeMs);
                 }
             } catch (IOException e) {
                 logFailure("delete obsolete history", e);
             }
             for (String ranking : rankings) {
-                mergePeerFiles(pass, ranking, oldestMs);
+                mergePeerFiles(pass, ranking, getOldestTimeMs(ranking, expiryTimeMs));
             }
         }
         pass.finishPass(rankings, replica.getPeerReports().keySet());
@@ -245,13 +254,14 @@ public final class AnswerHistory implements AutoCloseable {
         }
     }
 
-    private void deleteObsoleteFiles(List<String> directories, Set<String> rankings, long oldestMs) throws IOException {
-        long expiryHour = oldestMs / HourFiles.HOUR_MS;
+    private void deleteObsoleteFiles(List<String> directories, Set<String> rankings, long expiryTimeMs)
+            throws IOException {
+        long expiryHour = (expiryTimeMs - retention.samples().toMillis()) / HourFiles.HOUR_MS;
         for (String ranking : directories) {
             if (!rankings.contains(ranking)) {
                 files.deleteRanking(ranking);
             } else if (expiryHour != lastExpiryHour) {
-                files.deleteHoursBefore(ranking, oldestMs);
+                files.deleteHoursBefore(ranking, getOldestTimeMs(ranking, expiryTimeMs));
             }
         }
         lastExpiryHour = expiryHour;

@@ -57,7 +57,7 @@ final class HistoryArchive implements AnswerArchive {
 
     @Override
     public long getOldestTimeMs() {
-        return history.getOldestTimeMs();
+        return history.getOldestFinalTimeMs();
     }
 
     @Override

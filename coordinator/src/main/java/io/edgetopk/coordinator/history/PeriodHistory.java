@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 /** Copies the answers of closed periods from the replicated state to the history, and finds the answer of any period. */
 public final class PeriodHistory {
     private static final long RETRY_INTERVAL_MS = 5000;
+    private static final String PERIOD_SUFFIX = ".periods";
 
     private record Write(CompletableFuture<Void> result, long startedAtMs) {
         boolean isDurable() {
@@ -48,7 +49,12 @@ public final class PeriodHistory {
 
     /** Returns the directory for the answers of a ranking's closed periods. */
     public static String getPeriodDirectory(String name, int rankingId) {
-        return getSampleDirectory(name, rankingId) + ".periods";
+        return getSampleDirectory(name, rankingId) + PERIOD_SUFFIX;
+    }
+
+    /** A directory of samples ends with a number. */
+    static boolean isPeriodDirectory(String directory) {
+        return directory.endsWith(PERIOD_SUFFIX);
     }
 
     /** Returns the period directories by ranking id. */

@@ -127,7 +127,8 @@ public final class HistoryApi {
         RankingRouter.Responder responder = (state, ranking) -> {
             if (!(ranking.view().definition().window() instanceof Window.Calendar defined)) {
                 throw QueryParameters.createBadRequest(
-                        "period needs a ranking with the window hour or day, which " + ranking.name() + " is not");
+                        "period needs a ranking with the window hour, day, week or month, which " + ranking.name()
+                                + " is not");
             }
             Window calendar = defined.resolveZone()
                     .orElseThrow(() -> new HttpException(

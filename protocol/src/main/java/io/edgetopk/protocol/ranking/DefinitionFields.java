@@ -114,10 +114,10 @@ final class DefinitionFields {
         String text = readText("window", "all");
         Window window = switch (text.toLowerCase(Locale.ROOT)) {
             case "all" -> Window.ALL;
-            case "hour" -> new Window.Calendar(Window.Period.HOUR, readZone(), readGrace());
-            case "day" -> new Window.Calendar(Window.Period.DAY, readZone(), readGrace());
+            case "hour", "day", "week", "month" ->
+                new Window.Calendar(Window.Period.valueOf(text.toUpperCase(Locale.ROOT)), readZone(), readGrace());
             default -> {
-                long durationMs = readDuration("window", "all, hour, day, or a duration from 10s to 7d");
+                long durationMs = readDuration("window", "all, hour, day, week, month, or a duration from 10s to 7d");
                 yield fields.get("step") == null
                         ? Window.Sliding.withDefaultStep(durationMs)
                         : new Window.Sliding(durationMs, readDuration("step", "a duration of 1s or more, such as 10s"));
@@ -128,7 +128,8 @@ final class DefinitionFields {
         }
         for (String name : List.of("time_zone", "grace")) {
             if (fields.get(name) != null && !(window instanceof Window.Calendar)) {
-                throw new IllegalArgumentException(name + " needs the window hour or day, not '" + text + "'");
+                throw new IllegalArgumentException(
+                        name + " needs the window hour, day, week or month, not '" + text + "'");
             }
         }
         return window;

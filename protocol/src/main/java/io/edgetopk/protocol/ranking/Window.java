@@ -8,6 +8,7 @@ import static io.edgetopk.protocol.ranking.Durations.formatDuration;
 
 import io.edgetopk.protocol.Key;
 import java.time.DateTimeException;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -122,11 +123,13 @@ public sealed interface Window {
     /** Declaration order is part of the binary format. */
     enum Period {
         HOUR,
-        DAY
+        DAY,
+        WEEK,
+        MONTH
     }
 
     /**
-     * The current hour or day in a time zone, which is one pane. An hour starts whenever the local time has minute 0, so
+     * The current hour, day, week from Monday, or month in a time zone, which is one pane. An hour starts whenever the local time has minute 0, so
      * the hour that repeats at the end of daylight saving time is two periods. A day can have 23 or 25 hours.
      *
      * <p>The definition carries the zone's rules, so that all nodes agree whatever their JDKs know. Release 0.2 stored
@@ -192,8 +195,8 @@ public sealed interface Window {
             ZoneRules rules = findRules();
             if (rules == null) {
                 return timeMs - Math.floorMod(timeMs, UNKNOWN_ZONE_PANE_MS);
-            } else if (period == Period.DAY) {
-                return getDayStartMs(rules, timeMs, 0);
+            } else if (period != Period.HOUR) {
+                return getMidnightMs(rules, timeMs, 0);
             }
             long startMs = timeMs - getMsOfHour(rules, timeMs);
             ZoneOffsetTransition transition = rules.previousTransition(Instant.ofEpochMilli(timeMs + 1));
@@ -206,8 +209,8 @@ public sealed interface Window {
             ZoneRules rules = findRules();
             if (rules == null) {
                 return getPaneStartMs(timeMs) + UNKNOWN_ZONE_PANE_MS;
-            } else if (period == Period.DAY) {
-                return getDayStartMs(rules, timeMs, 1);
+            } else if (period != Period.HOUR) {
+                return getMidnightMs(rules, timeMs, 1);
             }
             long endMs = timeMs - getMsOfHour(rules, timeMs) + HOUR_MS;
             ZoneOffsetTransition transition = rules.nextTransition(Instant.ofEpochMilli(timeMs));
@@ -224,11 +227,16 @@ public sealed interface Window {
                     : resolveZone().map(Calendar::zoneRules).orElse(null);
         }
 
-        private static long getDayStartMs(ZoneRules rules, long timeMs, int addedDayCount) {
+        /** Returns the start of the day, week or month that is {@code addedCount} after the one at {@code timeMs}. */
+        private long getMidnightMs(ZoneRules rules, long timeMs, int addedCount) {
             Instant time = Instant.ofEpochMilli(timeMs);
-            LocalDateTime midnight = LocalDate.ofInstant(time, rules.getOffset(time))
-                    .plusDays(addedDayCount)
-                    .atStartOfDay();
+            LocalDate date = LocalDate.ofInstant(time, rules.getOffset(time));
+            LocalDate firstDay = switch (period) {
+                case HOUR, DAY -> date.plusDays(addedCount);
+                case WEEK -> date.with(DayOfWeek.MONDAY).plusWeeks(addedCount);
+                case MONTH -> date.withDayOfMonth(1).plusMonths(addedCount);
+            };
+            LocalDateTime midnight = firstDay.atStartOfDay();
             ZoneOffsetTransition transition = rules.getTransition(midnight);
             boolean isSkipped = transition != null && transition.isGap();
             return SECOND_MS

@@ -45,7 +45,15 @@ class ZoneRuleUpdatesTest {
         for (long timeMs = fromMs; timeMs > fromMs - 400 * DAY_MS; timeMs -= 23 * HOUR_MS) {
             assertThat(updated.getPaneStartMs(timeMs)).as(description).isEqualTo(previous.getPaneStartMs(timeMs));
         }
-        for (long timeMs = fromMs - DAY_MS; timeMs < fromMs + 3 * DAY_MS; timeMs = updated.getPaneEndMs(timeMs)) {
+        long settledMs = fromMs
+                + 3
+                        * DAY_MS
+                        * switch (period) {
+                            case HOUR, DAY -> 1;
+                            case WEEK -> 7;
+                            case MONTH -> 31;
+                        };
+        for (long timeMs = fromMs - DAY_MS; timeMs < settledMs; timeMs = updated.getPaneEndMs(timeMs)) {
             long endMs = updated.getPaneEndMs(timeMs);
             assertThat(updated.getPaneStartMs(endMs)).as(description).isEqualTo(endMs);
             assertThat(updated.getPaneStartMs(endMs - 1)).as(description).isEqualTo(updated.getPaneStartMs(timeMs));
@@ -53,7 +61,7 @@ class ZoneRuleUpdatesTest {
                     .as(description)
                     .isEmpty();
         }
-        for (long timeMs = fromMs + 3 * DAY_MS; timeMs < fromMs + 800 * DAY_MS; timeMs += 23 * HOUR_MS) {
+        for (long timeMs = settledMs; timeMs < fromMs + 800 * DAY_MS; timeMs += 23 * HOUR_MS) {
             assertThat(updated.hasSamePeriod(target, timeMs)).as(description).isTrue();
         }
     }

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.message.BackupMessage;
 import io.edgetopk.protocol.message.BackupMessage.Offer;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,6 +30,11 @@ import java.util.stream.Stream;
 public final class SiteBackup {
     static final int COPY_COUNT = 3;
 
+    /** Each pass checks the copies of this last interval. A year of hourly answers is too many for that, so the rest has a pass a minute. */
+    private static final long RECENT_INTERVAL_MS = Duration.ofDays(30).toMillis();
+
+    private static final long FULL_PASS_INTERVAL_MS = 60_000;
+
     private final PeriodCloser.Replica replica;
     private final AnswerArchive archive;
 
@@ -42,6 +48,7 @@ public final class SiteBackup {
     private final Map<AnswerId, AnswerPart> downloadedAnswers = new HashMap<>();
 
     private PeriodState state = PeriodState.INITIAL;
+    private long nextFullPassMs = Long.MIN_VALUE;
 
     SiteBackup(PeriodCloser.Replica replica, AnswerArchive archive) {
         this.replica = replica;
@@ -56,6 +63,7 @@ public final class SiteBackup {
                 peers.computeIfAbsent(linkId, id -> new BackupPeer(siteId, offer))
                         .addOffer(offer);
                 absentPeers.remove(siteId);
+                nextFullPassMs = Long.MIN_VALUE;
             } else if (peer != null) {
                 peer.handleReply(message).ifPresent(answer -> handleDownload(peer, answer, nowMs));
             }
@@ -78,8 +86,12 @@ public final class SiteBackup {
     void runDueWork(PeriodState latest, long nowMs, Output output) {
         state = latest;
         downloadedAnswers.keySet().removeIf(id -> !isUndecided(id));
+        boolean isFullPass = nowMs >= nextFullPassMs;
         for (ClosingPeriod closing : state.closings().values()) {
-            startTransfers(closing, nowMs);
+            startTransfers(closing, isFullPass, nowMs);
+        }
+        if (isFullPass && peers.values().stream().allMatch(peer -> peer.isIdle(nowMs))) {
+            nextFullPassMs = nowMs + FULL_PASS_INTERVAL_MS;
         }
         peers.forEach((linkId, peer) -> peer.takeDueRequest(nowMs)
                 .ifPresent(request -> output.sends()
@@ -123,14 +135,15 @@ public final class SiteBackup {
                 .findFirst();
     }
 
-    private void startTransfers(ClosingPeriod closing, long nowMs) {
+    private void startTransfers(ClosingPeriod closing, boolean isFullPass, long nowMs) {
         int rankingId = closing.ranking().id();
         List<BackupPeer> members = listMembers(rankingId);
         long oldestMs = Math.min(archive.getOldestTimeMs(), closing.window().startMs());
+        long fromMs = isFullPass ? Long.MIN_VALUE : closing.window().startMs() - RECENT_INTERVAL_MS;
         NavigableSet<Long> knownTimesMs = new TreeSet<>();
         boolean isArchiveCurrent = archive.isCurrent(rankingId);
         try {
-            knownTimesMs.addAll(archive.listTimes(rankingId).tailSet(oldestMs, true));
+            knownTimesMs.addAll(archive.listTimes(rankingId).tailSet(Math.max(oldestMs, fromMs), true));
         } catch (IOException unreadable) {
             isArchiveCurrent = false; // The history's queries report it.
         }
@@ -140,14 +153,14 @@ public final class SiteBackup {
                 .filter(id -> id.rankingId() == rankingId && id.timeMs() >= oldestMs)
                 .forEach(id -> knownTimesMs.add(id.timeMs()));
         if (replica.isLeader()) {
-            startUploads(closing, knownTimesMs, members, nowMs);
+            startUploads(closing, knownTimesMs.tailSet(fromMs, true), members, nowMs);
             members.forEach(peer -> peer.deleteExpiredAnswers(rankingId, oldestMs, nowMs));
         }
         // The peers' files come first, because the links between replicas are faster.
         boolean mayRestore = isArchiveCurrent && (oldestMs >= 0 || state.clock().isExpirySuspended());
         members.forEach(peer -> peer.findTransferTimeMs(rankingId, nowMs).ifPresent(knownTimesMs::add));
         for (BackupPeer peer : members) {
-            for (long timeMs : peer.getTimesMs(rankingId).descendingSet()) {
+            for (long timeMs : peer.getTimesMs(rankingId).tailSet(fromMs, true).descendingSet()) {
                 var id = new AnswerId(rankingId, timeMs);
                 boolean isNeeded = timeMs < closing.window().startMs()
                         ? mayRestore && timeMs >= oldestMs
@@ -168,7 +181,8 @@ public final class SiteBackup {
                 .toList();
         Map<Long, Set<String>> holderIds = new HashMap<>();
         for (BackupPeer peer : reachable) {
-            List<Long> heldMs = new ArrayList<>(peer.getTimesMs(rankingId));
+            List<Long> heldMs = new ArrayList<>(
+                    peer.getTimesMs(rankingId).tailSet(timesMs.isEmpty() ? Long.MAX_VALUE : timesMs.first()));
             peer.findTransferTimeMs(rankingId, nowMs).ifPresent(heldMs::add);
             heldMs.forEach(timeMs ->
                     holderIds.computeIfAbsent(timeMs, unused -> new HashSet<>()).add(peer.siteId));

@@ -59,6 +59,24 @@ class SiteBackupTest {
     }
 
     @Test
+    void answerOfLastYearIsCopiedRestoredAndCopiedAgainWhenASiteLosesIt() {
+        long oldMs = FIRST_MS - 365 * 24 * HOUR_MS;
+        storeAnswers(new PeriodFixture(3));
+        cluster.storedAnswers.put(oldMs, cluster.createBytes(oldMs));
+        cluster.runForSeconds(30);
+        assertThat(cluster.countCopies(oldMs)).isEqualTo(3);
+
+        cluster.rebuildCluster(cluster.catalog);
+        cluster.runForSeconds(30);
+        assertThat(cluster.storedAnswers.get(oldMs)).isEqualTo(cluster.createBytes(oldMs));
+
+        cluster.sites.get(0).answers.remove(oldMs);
+        cluster.connectSite(0);
+        cluster.runForSeconds(90);
+        assertThat(cluster.countCopies(oldMs)).isEqualTo(3);
+    }
+
+    @Test
     void newLeaderSendsNothingWhileTheCopiesAreComplete() {
         copyAnswers(8);
         cluster.sites.forEach(site -> site.requestCount = 0);
