@@ -360,7 +360,6 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
             }
         }
         for (LateSite late : output.lateSites()) {
-            LOG.debug("{}", late);
             lateCounts.merge(List.of(late.siteId(), late.cause().name().toLowerCase(Locale.ROOT)), 1L, Long::sum);
         }
         for (Output.Close close : output.closes()) {

@@ -3,6 +3,7 @@ package io.edgetopk.coordinator.state;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
@@ -40,6 +41,12 @@ final class StepLog {
     }
 
     static void logStep(Output output, long queuedMs, long durationMs) {
+        if (LOG.isDebugEnabled() && !output.lateSites().isEmpty()) {
+            LOG.debug(
+                    "Late proofs by cause: {}, such as {}",
+                    output.lateSites().stream().collect(groupingBy(LateSite::cause, TreeMap::new, counting())),
+                    output.lateSites().get(0));
+        }
         if (LOG.isDebugEnabled() && (durationMs >= MIN_STEP_MS || output.sends().size() >= MIN_SEND_COUNT)) {
             LOG.debug(
                     "Step: queued for {} ms, took {} ms, sent {} frames of {} bytes",
