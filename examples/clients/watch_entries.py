@@ -16,6 +16,14 @@ import urllib.error
 import urllib.request
 
 
+def print_entry(rank: int, key: str) -> None:
+    """Exits if the output fails, as when its reader has ended. The caller would take that for a lost connection."""
+    try:
+        print(rank, json.dumps(key), flush=True)
+    except OSError as error:
+        sys.exit(f"cannot write to standard output: {error}")
+
+
 def print_entries(coordinator_url: str, ranking: str) -> None:
     request = urllib.request.Request(f"{coordinator_url}/v1/rankings/{ranking}/current/stream?changes=true")
     if token := os.environ.get("EDGETOPK_TOKEN"):
@@ -24,7 +32,7 @@ def print_entries(coordinator_url: str, ranking: str) -> None:
         for line in response:
             if line.startswith(b"data:") and line.endswith(b"\n"):
                 for entry in json.loads(line.removeprefix(b"data:"))["entered"]:
-                    print(entry["rank"], json.dumps(entry["key"]), flush=True)
+                    print_entry(entry["rank"], entry["key"])
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 # One image for every command. No container engine has built or run this file.
 # From the root of a checkout:
-#   docker build -f examples/container/Dockerfile -t edgetopk .
-#   docker run --rm edgetopk demo
+#   docker build -f examples/container/Dockerfile -t edgetopk:0.5.0 .
+#   docker run --rm edgetopk:0.5.0 demo
 
 FROM maven:3.9-eclipse-temurin-17 AS build
 COPY . /source

@@ -2,13 +2,15 @@
 # that edgetopk accepts its arguments. A real deployment has the site and its shippers in each edge cluster, and gives
 # them the coordinators' external addresses, for TCP and UDP.
 #
+# Build the image with the Dockerfile beside this file. Load it on every node, or push it and put your registry before each image.
+#
 #   edgetopk certs --dir pki --coordinator c-0=c-0.coordinator,c-1=c-1.coordinator,c-2=c-2.coordinator --site s1=site
 #   for id in c-0 c-1 c-2 s1; do kubectl create secret generic tls-$id --from-file=pki/$id; done
 #   kubectl create secret generic edgetopk-ca --from-file=pki/ca.crt
 #   for scope in read admin ingest site-admin ship-metrics; do openssl rand -hex 32 > $scope.token; done
 #   kubectl create secret generic edgetopk-tokens --from-file=read.token --from-file=admin.token --from-file=ingest.token --from-file=site-admin.token --from-file=ship-metrics.token
 #   kubectl apply -f kubernetes.yaml
-#   kubectl exec c-0 -- edgetopk init --url https://c-0.coordinator:7000 --ca-file /tls/ca.crt --token-file /tokens/admin.token
+#   kubectl exec c-0 -- edgetopk init --url https://c-0.coordinator:7000 --ca-file /tls/c-0/ca.crt --token-file /tokens/admin.token
 #
 # Heaps and the site's --memory-limit follow each container's memory limit.
 apiVersion: v1
@@ -47,13 +49,14 @@ spec:
                 matchLabels: {app: edgetopk-coordinator}
       containers:
         - name: coordinator
-          image: edgetopk
+          image: edgetopk:0.5.0
+          imagePullPolicy: IfNotPresent
           args:
             - coordinator
             - --id=$(POD_NAME)
             - --peers=c-0=c-0.coordinator:7020,c-1=c-1.coordinator:7020,c-2=c-2.coordinator:7020
             - --data-dir=/data/coordinator
-            - --tls-dir=/tls
+            - --tls-dir=/tls/$(POD_NAME)
             - --raft-listen=0.0.0.0:7020
             - --site-listen=0.0.0.0:7010
             - --listen=0.0.0.0:7000
@@ -72,7 +75,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: shm, mountPath: /dev/shm}
-            - {name: tls, mountPath: /tls, subPathExpr: $(POD_NAME), readOnly: true}
+            - {name: tls, mountPath: /tls, readOnly: true} # A subPath would never show a renewed secret.
             - {name: tokens, mountPath: /tokens, readOnly: true}
       volumes:
         # Lets a new pod on the same node rejoin while another replica is down. Without it, only a restarted container can.
@@ -133,7 +136,8 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: site
-          image: edgetopk
+          image: edgetopk:0.5.0
+          imagePullPolicy: IfNotPresent
           args:
             - site
             - --id=s1
@@ -186,7 +190,8 @@ spec:
       enableServiceLinks: false
       containers:
         - name: ship
-          image: edgetopk
+          image: edgetopk:0.5.0
+          imagePullPolicy: IfNotPresent
           args:
             - ship
             - --url=https://site:7100

@@ -27,6 +27,9 @@
         <include>conf/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <!-- The docs link to these. -->
+        <include>journal/**</include>
+        <include>checks/*/README.md</include>
       </includes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>

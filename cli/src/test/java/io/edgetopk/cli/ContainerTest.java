@@ -1,5 +1,7 @@
 package io.edgetopk.cli;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,6 +50,20 @@ class ContainerTest {
                                 .filter(argument -> argument.contains("=/tokens/"))
                                 .map(argument -> argument.replaceFirst(".*/", ""))
                                 .toList()));
+    }
+
+    /** Without a tag, Kubernetes would pull {@code edgetopk:latest} from a public registry at every start. */
+    @Test
+    void kubernetesExampleRunsTheImageThatTheDockerfileBuildsForThisVersion() throws IOException {
+        String image = "edgetopk:" + Files.readString(Path.of("pom.xml")).replaceFirst("(?s).*?<version>(.*?)<.*", "$1");
+
+        assertThat(Path.of("../examples/container/Dockerfile")).content().contains("-t " + image + " ");
+        assertThat(readManifest().stream().flatMap(document -> document.findParents("image").stream()))
+                .hasSize(3)
+                .allSatisfy(container -> {
+                    assertThat(container.get("image").asText()).isEqualTo(image);
+                    assertThat(container.path("imagePullPolicy").asText()).isEqualTo("IfNotPresent");
+                });
     }
 
     private static List<JsonNode> readManifest() throws IOException {

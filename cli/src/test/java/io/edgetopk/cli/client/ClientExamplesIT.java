@@ -1,5 +1,6 @@
 package io.edgetopk.cli.client;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.cli.process.ProgramRun;
@@ -44,6 +45,23 @@ class ClientExamplesIT {
                     cluster.getUrl("c1"))) {
                 assertThat(read.waitForSuccess())
                         .endsWith("1 \"cdn.example/a.mp4\" 2..2\n2 \"cdn.example/b.mp4\" 1..1\n");
+            }
+        }
+    }
+
+    @Test
+    void watchExitsWhenItsOutputIsClosed() throws Exception {
+        try (var cluster = new TestCluster(directory, 1, 1, 0)) {
+            Process watch = new ProcessBuilder("python3", EXAMPLES.resolve("watch_entries.py").toString(), "default", cluster.getUrl("c1").toString())
+                    .start();
+            try {
+                watch.getInputStream().close();
+                cluster.addEvents("s1", Map.of("/a", 1));
+
+                assertThat(watch.onExit()).succeedsWithin(ProgramRun.TIMEOUT);
+                assertThat(watch.getErrorStream()).asString(StandardCharsets.UTF_8).contains("cannot write to standard output");
+            } finally {
+                watch.destroy();
             }
         }
     }

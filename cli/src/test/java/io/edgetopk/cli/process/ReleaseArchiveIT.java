@@ -1,5 +1,6 @@
 package io.edgetopk.cli.process;
 
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ReleaseArchiveIT {
     private static final List<String> COORDINATOR_IDS = List.of("c1", "c2", "c3");
+    private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([\\w./-]+)[#)]");
 
     private final Map<String, ProgramRun> services = new HashMap<>();
 
@@ -50,6 +52,18 @@ class ReleaseArchiveIT {
     @AfterEach
     void stopServices() {
         services.values().forEach(ProgramRun::close);
+    }
+
+    @Test
+    void everyRelativeLinkOfTheDocsHasItsFile() throws IOException {
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(directory.resolve("opt"))) {
+            for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                RELATIVE_LINK.matcher(Files.readString(page)).results().forEach(link -> targets.add(page.resolveSibling(link.group(1)).normalize()));
+            }
+        }
+
+        assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
     }
 
     @Test
