@@ -43,6 +43,7 @@
     <!-- Two test classes run at once, because many spend their time waiting for timeouts. -->
     <forkCount>2</forkCount>
     <cluster.fork.count>2</cluster.fork.count>
+    <kafka.version>4.4.0</kafka.version>
     <model.seed.count>40</model.seed.count>
   </properties>
 
@@ -139,6 +140,11 @@
         <groupId>org.apache.commons</groupId>
         <artifactId>commons-compress</artifactId>
         <version>1.28.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.kafka</groupId>
+        <artifactId>kafka-clients</artifactId>
+        <version>${kafka.version}</version>
       </dependency>
       <dependency>
         <groupId>org.tukaani</groupId>

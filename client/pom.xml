@@ -18,7 +18,12 @@
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-api</artifactId>
     </dependency>
-    <!-- Only the shipper needs the decompressors. -->
+    <!-- Only the shipper needs Kafka's client and the decompressors. -->
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <optional>true</optional>
+    </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>

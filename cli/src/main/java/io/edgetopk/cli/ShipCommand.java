@@ -6,6 +6,7 @@ import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.ship.DryRun;
 import io.edgetopk.client.ship.HeldFiles;
 import io.edgetopk.client.ship.IncompleteLogException;
+import io.edgetopk.client.ship.KafkaSettings;
 import io.edgetopk.client.ship.ShipSettings;
 import io.edgetopk.client.ship.ShipStatistics;
 import io.edgetopk.client.ship.Shipper;
@@ -41,7 +42,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "ship",
         description = {
-            "Send log files to a site, counting each line once.",
+            "Send log files or a Kafka topic to a site, counting each line once.",
             "A rerun, also after a crash or a rotation, sends only the lines that this site has not counted.",
             "'ship held' lists the files that a follower cannot account for. 'ship adopt FILE' counts such a file, and"
                     + " 'ship ignore FILE' leaves it out."
@@ -58,10 +59,10 @@ final class ShipCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FILE",
-            arity = "1..*",
+            arity = "0..*",
             description =
                     "Plain, gzip, zstd, xz or bzip2 files, or - for standard input. With --follow, also quoted patterns.")
-    private List<Path> files;
+    private List<Path> files = new ArrayList<>();
 
     @Option(
             names = "--url",
@@ -71,6 +72,9 @@ final class ShipCommand implements Callable<Integer> {
 
     @Mixin
     private LogFormatOptions logFormat = new LogFormatOptions();
+
+    @Mixin
+    private KafkaOptions kafkaOptions = new KafkaOptions();
 
     @Option(names = "--follow", description = "Keep sending new lines, across rotations, until stopped.")
     private boolean follow;
@@ -85,7 +89,7 @@ final class ShipCommand implements Callable<Integer> {
 
     @Option(
             names = "--from-end",
-            description = "With --follow: the first run skips the lines that the file has already.")
+            description = "With --follow: the first run skips the lines that the file or the topic has already.")
     private boolean fromEnd;
 
     @Option(names = "--dry-run", description = "Show the first keys and the rejected lines. Send and save nothing.")
@@ -133,14 +137,17 @@ final class ShipCommand implements Callable<Integer> {
     private ConnectionOptions connection = new ConnectionOptions();
 
     private final ShipReporter reporter = new ShipReporter();
+    private Optional<KafkaSettings> kafka = Optional.empty();
 
     @Override
     public Integer call() throws IOException {
-        String verb = files.get(0).toString();
+        String verb = files.isEmpty() ? "" : files.get(0).toString();
         if (List.of("held", "adopt", "ignore").contains(verb)) {
             decideHeldFiles(verb, files.subList(1, files.size()));
             return 0;
         }
+        kafka = kafkaOptions.createSettings();
+        follow |= kafka.isPresent();
         var settings = new ShipSettings(
                 logFormat.createFormat(),
                 getStateDirectory(),
@@ -224,6 +231,9 @@ final class ShipCommand implements Callable<Integer> {
                 out.println(TerminalText.escape(name + ":" + lineNumber + ": " + time + ", " + key));
             }
         });
+        if (kafka.isPresent()) {
+            run.parseTopic(kafka.get());
+        }
         for (Path file : files) {
             boolean isStandardInput = file.equals(STANDARD_INPUT);
             try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
@@ -243,14 +253,22 @@ final class ShipCommand implements Callable<Integer> {
 
     /** Fails before anything is counted. */
     private void checkArguments() throws IOException {
-        if (follow && (again || files.contains(STANDARD_INPUT))) {
+        if (kafka.isEmpty() && files.isEmpty()) {
+            throw new ParameterException(
+                    spec.commandLine(), "Missing required parameter: 'FILE', or --kafka-brokers and --kafka-topic");
+        } else if (kafka.isPresent() && (!files.isEmpty() || again || !rotatedGlobs.isEmpty())) {
+            throw new ParameterException(
+                    spec.commandLine(), "a topic cannot be shipped with a FILE, --again or --rotated");
+        } else if (follow && (again || files.contains(STANDARD_INPUT))) {
             throw new ParameterException(spec.commandLine(), "--follow cannot be used with --again or with -");
         } else if (fromEnd && !follow) {
             throw new ParameterException(spec.commandLine(), "--from-end needs --follow");
-        } else if (!logFormat.namesFormat() && !files.stream().allMatch(STANDARD_INPUT::equals)) {
+        } else if (!logFormat.namesFormat()
+                && (kafka.isPresent() || !files.stream().allMatch(STANDARD_INPUT::equals))) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "a file needs --format: combined for an access log, json, csv or"
+                    (kafka.isPresent() ? "a topic" : "a file")
+                            + " needs --format: combined for an access log, json, csv or"
                             + " w3c, or keys if each line is a key; --dry-run shows the result");
         }
         for (Path file : files) {
@@ -276,7 +294,9 @@ final class ShipCommand implements Callable<Integer> {
                     interval.toSeconds(),
                     interval.toSeconds(),
                     TimeUnit.SECONDS);
-            if (follow) {
+            if (kafka.isPresent()) {
+                shipper.followTopic(kafka.get());
+            } else if (follow) {
                 shipper.followFiles(files);
             } else {
                 shipSources(shipper, out);

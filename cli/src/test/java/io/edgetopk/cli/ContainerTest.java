@@ -1,13 +1,13 @@
 package io.edgetopk.cli;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,8 @@ class ContainerTest {
     /** Without a tag, Kubernetes would pull {@code edgetopk:latest} from a public registry at every start. */
     @Test
     void kubernetesExampleRunsTheImageThatTheDockerfileBuildsForThisVersion() throws IOException {
-        String image = "edgetopk:" + Files.readString(Path.of("pom.xml")).replaceFirst("(?s).*?<version>(.*?)<.*", "$1");
+        String image =
+                "edgetopk:" + Files.readString(Path.of("pom.xml")).replaceFirst("(?s).*?<version>(.*?)<.*", "$1");
 
         assertThat(Path.of("../examples/container/Dockerfile")).content().contains("-t " + image + " ");
         assertThat(readManifest().stream().flatMap(document -> document.findParents("image").stream()))

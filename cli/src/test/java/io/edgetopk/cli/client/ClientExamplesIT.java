@@ -1,10 +1,10 @@
 package io.edgetopk.cli.client;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.cli.process.ProgramRun;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -52,14 +52,20 @@ class ClientExamplesIT {
     @Test
     void watchExitsWhenItsOutputIsClosed() throws Exception {
         try (var cluster = new TestCluster(directory, 1, 1, 0)) {
-            Process watch = new ProcessBuilder("python3", EXAMPLES.resolve("watch_entries.py").toString(), "default", cluster.getUrl("c1").toString())
+            Process watch = new ProcessBuilder(
+                            "python3",
+                            EXAMPLES.resolve("watch_entries.py").toString(),
+                            "default",
+                            cluster.getUrl("c1").toString())
                     .start();
             try {
                 watch.getInputStream().close();
                 cluster.addEvents("s1", Map.of("/a", 1));
 
                 assertThat(watch.onExit()).succeedsWithin(ProgramRun.TIMEOUT);
-                assertThat(watch.getErrorStream()).asString(StandardCharsets.UTF_8).contains("cannot write to standard output");
+                assertThat(watch.getErrorStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .contains("cannot write to standard output");
             } finally {
                 watch.destroy();
             }

@@ -63,6 +63,11 @@ final class TestCluster implements AutoCloseable {
         return Path.of(command.get(command.indexOf("--tls-dir") + 1), "ca.crt");
     }
 
+    Path getDataDirectory(String id) {
+        List<String> command = getNodes(id).get(0).spec().command();
+        return Path.of(command.get(command.indexOf("--data-dir") + 1));
+    }
+
     void killNode(String id) {
         getNodes(id).forEach(node -> node.process().destroyForcibly().onExit().join());
     }

@@ -1,6 +1,5 @@
 package io.edgetopk.cli.process;
 
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -58,8 +58,13 @@ class ReleaseArchiveIT {
     void everyRelativeLinkOfTheDocsHasItsFile() throws IOException {
         List<Path> targets = new ArrayList<>();
         try (Stream<Path> files = Files.walk(directory.resolve("opt"))) {
-            for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
-                RELATIVE_LINK.matcher(Files.readString(page)).results().forEach(link -> targets.add(page.resolveSibling(link.group(1)).normalize()));
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                RELATIVE_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link ->
+                                targets.add(page.resolveSibling(link.group(1)).normalize()));
             }
         }
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchSender {
     /** A limit on requests below this size is an error of configuration, as it would reject ordinary lines. */
-    private static final int MIN_BATCH_SIZE = 4096;
+    static final int MIN_BATCH_SIZE = 4096;
 
     /** The stream of one input. */
     interface Target {

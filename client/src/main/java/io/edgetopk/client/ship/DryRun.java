@@ -41,6 +41,11 @@ public final class DryRun {
         }
     }
 
+    /** Reads about the first 10,000 records of a topic. */
+    public void parseTopic(KafkaSettings kafka) throws IOException {
+        parseInput(kafka.topic(), KafkaSource.readSample(kafka, settings.format()));
+    }
+
     private void parseBatch(String name, Batch batch) {
         statistics.addSkippedBatch(name, batch);
         new RecordReader(batch.format(), List.of())

@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +42,10 @@ import org.jspecify.annotations.Nullable;
 public final class Shipper {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration PROBLEM_INTERVAL = Duration.ofMillis(500);
-    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
+    static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
     /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is full. */
-    private static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final SiteClient site;
     private final ShipSettings settings;
@@ -53,6 +54,7 @@ public final class Shipper {
     private @Nullable FileTable table;
     private @Nullable SiteSession session;
     private volatile @Nullable Follower follower;
+    private volatile LongSupplier backlogSize = () -> 0;
     private volatile Supplier<Optional<Progress>> progress = Optional::empty;
 
     /** The share of {@code path} that has been read, from 0 to 1. */
@@ -94,10 +96,9 @@ public final class Shipper {
         return progress.get();
     }
 
-    /** Returns the bytes of the followed files that are not shipped yet. Thread-safe. */
+    /** Returns the bytes of the followed files, or about those of the topic, that are not shipped yet. Thread-safe. */
     public long getBacklogSize() {
-        Follower current = follower;
-        return current == null ? 0 : current.getBacklogSize();
+        return backlogSize.getAsLong();
     }
 
     /** Returns the number of followed files that are held or missing. Thread-safe. */
@@ -164,6 +165,7 @@ public final class Shipper {
         try (Closeable unused = lockArguments(arguments);
                 var running = new Follower(site, getTable(), arguments, settings, statistics)) {
             follower = running;
+            backlogSize = running::getBacklogSize;
             LogWatcher watcher = running.getWatcher();
             while (!watcher.poll(true) && !isStopped()) {
                 Thread.onSpinWait(); // The first scan fixes where following starts, and needs no site.
@@ -188,6 +190,11 @@ public final class Shipper {
         } catch (ExecutionException | InterruptedException e) {
             throw convertFailure(e);
         }
+    }
+
+    /** Ships the records of a topic as they arrive, each once, until {@link #requestStop} or a failure. It needs Kafka's client library. */
+    public void followTopic(KafkaSettings kafka) throws IOException {
+        KafkaSource.shipTopic(site, kafka, settings, statistics, source -> backlogSize = source, this::isStopped);
     }
 
     static IOException convertFailure(Exception failure) {

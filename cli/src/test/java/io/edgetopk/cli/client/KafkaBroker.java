@@ -1,0 +1,95 @@
+package io.edgetopk.cli.client;
+
+import io.edgetopk.cli.process.ProgramRun;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.metadata.storage.Formatter;
+
+/** Apache Kafka's own broker, from the test's class path, as a process on loopback. */
+final class KafkaBroker implements AutoCloseable {
+    private static final String CONFIG = """
+            process.roles=broker,controller
+            node.id=1
+            controller.quorum.voters=1@%2$s
+            listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+            advertised.listeners=PLAINTEXT://%1$s
+            controller.listener.names=CONTROLLER
+            log.dirs=%3$s
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            group.initial.rebalance.delay.ms=0
+            """;
+
+    private final String address = "127.0.0.1:" + TestCluster.findFreePort();
+    private final ProgramRun process;
+    private final Admin admin;
+
+    KafkaBroker(Path directory) throws Exception {
+        Path data = directory.resolve("kafka");
+        new Formatter()
+                .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8))
+                .setNodeId(1)
+                .setClusterId(Uuid.randomUuid().toString())
+                .setControllerListenerName("CONTROLLER")
+                .setMetadataLogDirectory(data.toString())
+                .addDirectory(data.toString())
+                .run();
+        Path config = Files.writeString(
+                directory.resolve("server.properties"),
+                CONFIG.formatted(address, "127.0.0.1:" + TestCluster.findFreePort(), data));
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        process = new ProgramRun(
+                new ProcessBuilder(
+                        java,
+                        "-Xmx512m",
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "kafka.Kafka",
+                        config.toString()),
+                directory);
+        admin = Admin.create(
+                Map.of("bootstrap.servers", address, "default.api.timeout.ms", (int) ProgramRun.TIMEOUT.toMillis()));
+    }
+
+    String getAddress() {
+        return address;
+    }
+
+    Admin getAdmin() {
+        return admin;
+    }
+
+    void createTopic(String name, int partitionCount) throws Exception {
+        admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                .all()
+                .get();
+    }
+
+    KafkaProducer<String, String> createProducer(Map<String, Object> properties) {
+        Map<String, Object> all = new HashMap<>(properties);
+        all.put("bootstrap.servers", address);
+        return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+        process.close();
+    }
+}

@@ -1,0 +1,71 @@
+package io.edgetopk.client.ship;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.edgetopk.client.api.StreamPositions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaCheckpointsTest {
+    private static final long FLOOR = 500;
+
+    private final List<String> notices = new ArrayList<>();
+
+    /** Acknowledgement n has watermark 100 n and offset FLOOR + 10 n. */
+    @ParameterizedTest
+    @CsvSource({"3,0,500", "3,99,500", "3,100,510", "3,299,520", "3,9000,530", "100,0,500", "100,4100,910"})
+    void newLogResumesAfterTheRecordsThatTheClusterKeepsOfTheLostOne(
+            int ackCount, long keptWatermark, long expectedOffset) {
+        assertThat(continueAt(createCheckpoints(ackCount), "0b", keptWatermark, 0)
+                        .getResumeOffset())
+                .isEqualTo(expectedOffset);
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void keptWatermarkBeforeTheOldestCheckpointLeavesAGapWithANotice() {
+        assertThat(continueAt(createCheckpoints(100), "0b", 4099, 0).getResumeOffset())
+                .isEqualTo(910);
+        assertThat(notices).singleElement().asString().contains("not sent again");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,500", "520,520", "530,530", "777,777"})
+    void sameLogResumesAtTheSitesOffsetWhateverWasCommitted(long siteOffset, long expectedOffset) {
+        assertThat(continueAt(createCheckpoints(3), "0a", 0, siteOffset).getResumeOffset())
+                .isEqualTo(expectedOffset);
+    }
+
+    @Test
+    void secondLostLogResumesWhereItBegan() {
+        KafkaCheckpoints second = continueAt(createCheckpoints(3), "0b", 200, 0);
+        second.addCheckpoint(50, 600);
+
+        assertThat(continueAt(second, "0c", 200, 0).getResumeOffset()).isEqualTo(520);
+    }
+
+    @Test
+    void metadataOfAnotherProgramIsNoCheckpoint() {
+        assertThat(KafkaCheckpoints.parse("")).isEmpty();
+        assertThat(KafkaCheckpoints.parse("0a 1 2 3")).isEmpty();
+    }
+
+    private static KafkaCheckpoints createCheckpoints(int ackCount) {
+        var checkpoints = new KafkaCheckpoints("0a", FLOOR);
+        for (long ack = 1; ack <= ackCount; ack++) {
+            checkpoints.addCheckpoint(100 * ack, FLOOR + 10 * ack);
+        }
+        return checkpoints;
+    }
+
+    private KafkaCheckpoints continueAt(KafkaCheckpoints committed, String logId, long keptWatermark, long siteOffset) {
+        var site = new StreamPositions("s1", logId, "process", 0, Map.of("0a", keptWatermark), List.of());
+        return KafkaCheckpoints.parse(committed.formatText())
+                .orElseThrow()
+                .continueAt(site, new StreamPositions.Position(siteOffset, siteOffset), notices::add);
+    }
+}
