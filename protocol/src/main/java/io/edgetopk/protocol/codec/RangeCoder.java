@@ -40,6 +40,12 @@ public abstract sealed class RangeCoder {
         return (1L << width | codeBits(shifted, width)) - (1L << order);
     }
 
+    /** Codes a bit that is 0 with {@code zeroFrequency}, which is positive and below the total of all frequencies. */
+    abstract int codeBit(int zeroFrequency, int bit);
+
+    /** Codes one of {@code valueCount} equally likely values, which is at most the total of all frequencies. */
+    abstract int codeBelow(int value, int valueCount);
+
     abstract int codeUniform(int value, int width);
 
     /** Writes the code. */
@@ -76,10 +82,28 @@ public abstract sealed class RangeCoder {
             return value;
         }
 
+        @Override
+        int codeBit(int zeroFrequency, int bit) {
+            long split = (range >>> FREQUENCY_BITS) * zeroFrequency;
+            selectRange(bit == 0 ? 0 : split, bit == 0 ? split : range - split);
+            return bit;
+        }
+
+        @Override
+        int codeBelow(int value, int valueCount) {
+            long unit = range / valueCount;
+            selectRange(unit * value, unit);
+            return value;
+        }
+
         private void narrowRange(int start, int frequency, int totalBits) {
             long unit = range >>> totalBits;
-            addToLow(unit * start);
-            for (range = unit * frequency; range >>> TOP_BYTE_SHIFT == 0; range <<= Byte.SIZE) {
+            selectRange(unit * start, unit * frequency);
+        }
+
+        private void selectRange(long start, long size) {
+            addToLow(start);
+            for (range = size; range >>> TOP_BYTE_SHIFT == 0; range <<= Byte.SIZE) {
                 writeTopByte();
             }
         }
@@ -129,14 +153,34 @@ public abstract sealed class RangeCoder {
             return value;
         }
 
+        @Override
+        int codeBit(int zeroFrequency, int ignored) {
+            long split = (range >>> FREQUENCY_BITS) * zeroFrequency;
+            int bit = offset < split ? 0 : 1;
+            selectRange(bit == 0 ? 0 : split, bit == 0 ? split : range - split);
+            return bit;
+        }
+
+        @Override
+        int codeBelow(int ignored, int valueCount) {
+            long unit = range / valueCount;
+            int value = (int) checkRange("range code", offset / unit, 0, valueCount - 1L);
+            selectRange(unit * value, unit);
+            return value;
+        }
+
         private int peekValue(int totalBits) {
             return (int) checkRange("range code", offset / (range >>> totalBits), 0, (1 << totalBits) - 1);
         }
 
         private void narrowRange(int start, int frequency, int totalBits) {
             long unit = range >>> totalBits;
-            offset -= unit * start;
-            for (range = unit * frequency; range >>> TOP_BYTE_SHIFT == 0; range <<= Byte.SIZE) {
+            selectRange(unit * start, unit * frequency);
+        }
+
+        private void selectRange(long start, long size) {
+            offset -= start;
+            for (range = size; range >>> TOP_BYTE_SHIFT == 0; range <<= Byte.SIZE) {
                 readByte();
             }
         }

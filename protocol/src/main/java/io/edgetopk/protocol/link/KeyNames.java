@@ -38,12 +38,13 @@ public final class KeyNames {
     /** Longer keys are not remembered, which bounds a session's memory. */
     private static final int MAX_KEY_LENGTH = 256;
 
-    /** For estimates: what a number and a locator take, and a new URL relative to its length. */
+    /** For estimates: what a number and a locator take. */
     private static final int NUMBER_BYTES = 2;
 
     private static final double LOCATOR_BYTES = 3.5;
 
-    private static final double COMPRESSION_RATIO = 0.6;
+    /** A frame with so many bytes of new names has as much weight in {@link #compressionRatio} as all earlier ones. */
+    private static final int RATIO_SMOOTHING_BYTES = 1024;
 
     /** The typical width of the difference between two numbers. */
     private static final int NUMBER_ORDER = 7;
@@ -95,6 +96,9 @@ public final class KeyNames {
     private final int[] addedCounts = new int[BULK + 1];
     private long periodEndMs = Long.MIN_VALUE;
 
+    /** What this end's new names take relative to their length. It starts at that of hexadecimal digits. */
+    private double compressionRatio = 0.5;
+
     /** {@code interner} returns the instance to keep of each received key. */
     public KeyNames(UnaryOperator<Key> interner) {
         this.interner = interner;
@@ -109,7 +113,7 @@ public final class KeyNames {
                         ? LOCATOR_BYTES
                         : NUMBER_BYTES
                                 + (findReference(key, hasAllBulkArrived) == NO_REFERENCE
-                                        ? COMPRESSION_RATIO * key.getLength()
+                                        ? compressionRatio * key.getLength()
                                         : 0))
                 .sum();
     }
@@ -159,7 +163,11 @@ public final class KeyNames {
         }
         if (!newKeys.isEmpty()) {
             writer.writeUnsigned(newKeys.size() - rememberedCount);
-            KeyListCodec.writeShortest(writer, newKeys, context);
+            byte[] code = KeyListCodec.encodeKeys(newKeys, context, tables.get(tableIndex).model);
+            writer.writeTrailingBytes(code);
+            long length = newKeys.stream().mapToLong(Key::getLength).sum();
+            compressionRatio = (RATIO_SMOOTHING_BYTES * compressionRatio + code.length)
+                    / (double) (RATIO_SMOOTHING_BYTES + length);
         }
         return writer.toByteArray();
     }
@@ -234,8 +242,11 @@ public final class KeyNames {
         int rememberedCount = newCount == 0 ? 0 : newCount - reader.readInt("unremembered key count", 0, newCount);
         Iterator<Key> newKeys = (newCount == 0
                         ? List.<Key>of()
-                        : KeyListCodec.readShortest(
-                                reader, newCount, tables.get(tableIndex).getLatestKeys()))
+                        : KeyListCodec.decodeKeys(
+                                reader.readTrailingBytes(),
+                                newCount,
+                                tables.get(tableIndex).getLatestKeys(),
+                                tables.get(tableIndex).model))
                 .iterator();
         List<Key> keys = new ArrayList<>();
         for (long reference : received) {

@@ -3,9 +3,11 @@ package io.edgetopk.protocol.link;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.NameModel;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest keys that one direction of one lane has carried, numbered in order. Both ends have the same table. */
@@ -15,8 +17,8 @@ final class NameTable {
 
     private static final int CAPACITY = 2 * WINDOW_SIZE;
 
-    /** Enough for the dictionary of the compression. */
-    private static final int CONTEXT_SIZE = 64;
+    /** Has learned from every name that the table's frames have spelled. */
+    final NameModel model = new NameModel();
 
     private final List<Key> ring = new ArrayList<>();
     private long keyCount;
@@ -41,9 +43,20 @@ final class NameTable {
         return ring.get((int) (number % CAPACITY));
     }
 
+    /** Returns a view of the keys that new names are coded against. It outlasts the addition of one window. */
     List<Key> getLatestKeys() {
-        return LongStream.range(Math.max(0, keyCount - CONTEXT_SIZE), keyCount)
-                .mapToObj(this::getKey)
-                .toList();
+        long firstNumber = Math.max(0, keyCount - KeyListCodec.MAX_KNOWN_KEY_COUNT);
+        int latestCount = (int) (keyCount - firstNumber);
+        return new AbstractList<>() {
+            @Override
+            public Key get(int index) {
+                return getKey(firstNumber + index);
+            }
+
+            @Override
+            public int size() {
+                return latestCount;
+            }
+        };
     }
 }

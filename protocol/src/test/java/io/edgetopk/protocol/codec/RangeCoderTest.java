@@ -2,12 +2,8 @@ package io.edgetopk.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.protocol.Key;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,20 +45,6 @@ class RangeCoderTest {
             Distributions.codeNormal(encoder, 0, 0);
         }
         assertThat(encoder.getBitCount()).isLessThan(4);
-    }
-
-    @Test
-    void singleKeyTakesLittleMoreThanItsRandomBits() {
-        List<Key> keys = Stream.generate(
-                        () -> Key.of("/videos/" + HexFormat.of().toHexDigits(random.nextLong())
-                                + HexFormat.of().toHexDigits(random.nextLong()) + ".bin"))
-                .limit(20)
-                .toList();
-        BitWriter writer = new BitWriter();
-        KeyListCodec.writeShortest(writer, keys.subList(19, 20), keys.subList(0, 19));
-        assertThat(KeyListCodec.readShortest(new BitReader(writer.toByteArray()), 1, keys.subList(0, 19)))
-                .containsExactly(keys.get(19));
-        assertThat(writer.getByteCount()).isLessThan(16 + 8);
     }
 
     /** A leading bit says which code a value takes. */
