@@ -37,6 +37,7 @@ final class Attribution implements WireAccounting.Listener {
     }
 
     private final Map<Integer, Account> accounts = new HashMap<>();
+    private final PacketAttribution packets = new PacketAttribution();
     private Account selected = new Account();
 
     @Override
@@ -69,8 +70,14 @@ final class Attribution implements WireAccounting.Listener {
         }
     }
 
+    @Override
+    public void addPacket(String kind, byte[] frame, boolean isDatagram, int byteCount) {
+        packets.addPacket(kind, frame, isDatagram, byteCount);
+    }
+
     /** Moves the sums to {@code totals}, under the names that {@code rankingNames} has for the rankings' ids. */
     void drainTo(Totals totals, Map<Integer, String> rankingNames) {
+        packets.copyTo(totals);
         accounts.forEach((id, account) -> {
             String name = rankingNames.getOrDefault(id, DELETED);
             account.bitsAndItems.forEach((cause, sums) -> {

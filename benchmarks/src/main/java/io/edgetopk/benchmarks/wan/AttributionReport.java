@@ -58,7 +58,11 @@ final class AttributionReport {
                     2 * get(Measure.ROUND_SITES, name, "") / siteSeconds,
                     get(Measure.PLAN_SITES, name, "") / siteSeconds);
         }
-        return bytes.format() + items.format() + rounds.format() + formatLayers(title);
+        return bytes.format()
+                + items.format()
+                + rounds.format()
+                + formatLayers(title)
+                + PacketAttribution.format(result);
     }
 
     private String formatLayers(String title) {

@@ -30,6 +30,11 @@ final class AttributionRouter implements WireAccounting.Listener {
     }
 
     @Override
+    public void addPacket(String kind, byte[] frame, boolean isDatagram, int byteCount) {
+        TARGET.get().addPacket(kind, frame, isDatagram, byteCount);
+    }
+
+    @Override
     public void addPlans(int rankingId, boolean isUrgent, int siteCount) {
         TARGET.get().addPlans(rankingId, isUrgent, siteCount);
     }

@@ -1,5 +1,6 @@
 package io.edgetopk.benchmarks.wan;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -40,6 +41,14 @@ final class Totals {
 
     void set(String name, double value) {
         values.put(name, value);
+    }
+
+    /** Returns the rest of each name that starts with {@code prefix}, in order. */
+    List<String> listSuffixes(String prefix) {
+        return values.keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .map(name -> name.substring(prefix.length()))
+                .toList();
     }
 
     Totals subtract(Totals earlier) {

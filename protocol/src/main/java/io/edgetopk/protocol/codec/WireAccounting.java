@@ -44,6 +44,9 @@ public final class WireAccounting {
 
         /** Plans go to {@code siteCount} sites. They start a round if {@code isUrgent}. */
         void addPlans(int rankingId, boolean isUrgent, int siteCount);
+
+        /** A link sends {@code byteCount} bytes on either path. {@code frame} is empty, or the same array in each repetition. */
+        default void addPacket(String kind, byte[] frame, boolean isDatagram, int byteCount) {}
     }
 
     public static final Listener NO_LISTENER = new Listener() {

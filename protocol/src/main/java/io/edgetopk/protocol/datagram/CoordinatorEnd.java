@@ -22,6 +22,9 @@ public final class CoordinatorEnd extends LinkEnd {
     /** A frame that is overdue for this long belongs to a session that has ended, and TLS is cheaper when idle. */
     private static final long MAX_OVERDUE_MS = 5000;
 
+    /** Two expectations of one tick differ by less, and those of two ticks by more. */
+    private static final long SAME_TICK_MS = 100;
+
     /** A site retries a connection as often. */
     private static final long CLOSE_INTERVAL_MS = 500;
 
@@ -40,7 +43,16 @@ public final class CoordinatorEnd extends LinkEnd {
 
     private long expectedAtMs;
     private long nextTickMs = NEVER;
+
+    /** The tick whose expectation the last frame has met. Its delay is a sample if the next expectation is of a later tick. */
+    private long metTickMs = NEVER;
+
+    private long metTickDelayMs;
     private long replyAwaitedSinceMs = NEVER;
+
+    /** A reply can wait for the certificate in progress, so it takes longer than a tick's report. */
+    private final ResponseTimeout replyTimeout = new ResponseTimeout();
+
     private long urgentSequence;
     /** The bytes of the site's datagrams since its last tick, and in the tick before. Acknowledgements wait behind them. */
     private long tickByteCount;
@@ -64,6 +76,11 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
             nextOfferMs = nowMs;
         }
+        // If the same tick is expected again, the last frame was sent before it, and would shorten the timeouts.
+        if (metTickMs != NEVER && nowMs + delayMs > metTickMs + SAME_TICK_MS) {
+            timeout.addSample(metTickDelayMs);
+        }
+        metTickMs = NEVER;
         expectedAtMs = nowMs;
         nextTickMs = nowMs + delayMs;
         if (!usesDatagrams() && nowMs >= nextOfferMs) {
@@ -136,8 +153,9 @@ public final class CoordinatorEnd extends LinkEnd {
 
     @Override
     long getExpectationDeadlineMs() {
-        long startMs = Math.min(nextTickMs, replyAwaitedSinceMs);
-        return Math.min(lossDetectedAtMs, startMs == NEVER ? NEVER : startMs + timeout.getMs());
+        return Math.min(
+                getRoutineDeadlineMs(),
+                replyAwaitedSinceMs == NEVER ? NEVER : replyAwaitedSinceMs + getReplyTimeoutMs());
     }
 
     @Override
@@ -170,10 +188,14 @@ public final class CoordinatorEnd extends LinkEnd {
             }
             tickByteCount += isDatagram ? packet.payload().length : 0;
             if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
-                timeout.addSample(nowMs - nextTickMs);
+                metTickMs = nextTickMs;
+                metTickDelayMs = nowMs - nextTickMs;
             }
             nextTickMs = NEVER;
-            if (frames.getAcknowledgedCount() > urgentSequence) {
+            if (frames.getAcknowledgedCount() > urgentSequence && replyAwaitedSinceMs != NEVER) {
+                if (isDatagram) {
+                    replyTimeout.addSample(nowMs - replyAwaitedSinceMs);
+                }
                 replyAwaitedSinceMs = NEVER;
             }
         }
@@ -189,6 +211,12 @@ public final class CoordinatorEnd extends LinkEnd {
     @Override
     long getRetryDelayMs() {
         return getUnansweredRequestCount() == 0 ? timeout.getRoundTripMs() : timeout.getMs();
+    }
+
+    /** The response to a needless request waits behind the frames that were late. */
+    @Override
+    long getPathTestDelayMs() {
+        return timeout.getMs() + MAX_BURST_MS;
     }
 
     @Override
@@ -210,6 +238,20 @@ public final class CoordinatorEnd extends LinkEnd {
             offerIntervalMs = MIN_OFFER_INTERVAL_MS;
         }
         nextOfferMs = nowMs + offerIntervalMs;
+    }
+
+    private long getRoutineDeadlineMs() {
+        return Math.min(lossDetectedAtMs, nextTickMs == NEVER ? NEVER : nextTickMs + timeout.getMs());
+    }
+
+    private long getReplyTimeoutMs() {
+        return replyTimeout.hasSample() ? Math.max(timeout.getMs(), replyTimeout.getMs()) : timeout.getMs();
+    }
+
+    /** An urgent frame and its reply are each sent twice, so a reply that is overdue is nearly always only late. */
+    @Override
+    boolean isLossLikely(long nowMs) {
+        return nowMs >= getRoutineDeadlineMs();
     }
 
     private long getSiteQueueMs() {

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.datagram;
 import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.codec.MalformedDataException;
+import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.datagram.FrameSequencer.SentFrame;
 import io.edgetopk.protocol.datagram.Packet.Kind;
 import io.edgetopk.protocol.link.LinkScheduler;
@@ -32,13 +33,15 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     private static final long REORDERING_MS = 20;
 
     /** How long a datagram can wait behind the others of its burst. */
-    private static final long MAX_BURST_MS = 200;
+    static final long MAX_BURST_MS = 200;
 
     /** From the first frame of a session's set-up until its path has been tested. */
     static final long SETUP_MS = 2000;
 
     /** The IP and UDP headers. */
     private static final int PACKET_HEADER_BYTES = 28;
+
+    private static final byte[] NO_BYTES = {};
 
     /** The work that is left to the driver, in this order. */
     public record Output(List<byte[]> datagrams, List<byte[]> streamWrites, List<byte[]> receivedFrames) {
@@ -66,7 +69,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     boolean sendsExtraCopy;
 
     private long gapDeadlineMs = NEVER;
-    private long requestedAtMs;
+    private long requestedAtMs = Long.MIN_VALUE;
+    private long previousRequestedAtMs;
     private long nextRequestMs = Long.MIN_VALUE;
     private int unansweredRequestCount;
 
@@ -100,10 +104,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         linkBytesPerSecond = newLinkBytesPerSecond;
         if (delivery == Delivery.BULK) {
             // The session reserves bandwidth beside bulk frames, so they do not count against datagrams.
-            output.streamWrites()
-                    .add(streamCodec.encode(
-                            new Packet(Kind.BULK, frames.getReceivedCount(), frames.getSentCount(), frame)));
-            isStreamUnanswered = true;
+            addStreamWrite(new Packet(Kind.BULK, frames.getReceivedCount(), frames.getSentCount(), frame));
             return;
         }
         var packet = new Packet(Kind.DATA, frames.getReceivedCount(), frames.allocateSequence(), frame);
@@ -163,7 +164,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             return Receipt.REJECTED;
         }
         if (packet.kind() == Kind.RESPONSE) {
-            if (unansweredRequestCount == 1) { // Otherwise it is not known which request this answers.
+            // Otherwise it is not known which request this answers.
+            if (unansweredRequestCount == 1
+                    && requestedAtMs - timeout.getMs() - MAX_BURST_MS >= previousRequestedAtMs) {
                 timeout.addSample(nowMs - requestedAtMs);
             }
             resetRequests();
@@ -197,7 +200,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
         // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
-        int copyCount = unansweredRequestCount > 0 ? 2 : usesStream ? 1 : 0;
+        boolean needsCopy = usesStream && (nowMs >= gapDeadlineMs || isLossLikely(nowMs));
+        int copyCount = unansweredRequestCount > 0 ? 2 : needsCopy ? 1 : 0;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);
@@ -212,6 +216,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns when something that this end expects of the peer is overdue, or {@link #NEVER}. */
     abstract long getExpectationDeadlineMs();
 
+    /** Returns true if something is overdue that is more likely lost than late. */
+    abstract boolean isLossLikely(long nowMs);
+
     /** Returns the unacknowledged frames that a request repeats, as they may be what the peer has missed. */
     abstract List<SentFrame> listFramesForRequest();
 
@@ -225,7 +232,8 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         if (!usesDatagrams) {
             return NEVER;
         }
-        return unansweredRequestCount > 0 ? nextRequestMs : Math.max(getMissingSinceMs(), nextRequestMs);
+        long testAtMs = unansweredRequestCount > 0 ? requestedAtMs + getPathTestDelayMs() : NEVER;
+        return Math.max(Math.min(getMissingSinceMs(), testAtMs), nextRequestMs);
     }
 
     /** Returns how long a datagram can wait on the link in a tick of {@code byteCount} bytes. */
@@ -236,6 +244,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** Returns how long the next request may stay unanswered. */
     long getRetryDelayMs() {
         return timeout.getMs();
+    }
+
+    /** Returns the least time after which an unanswered request is repeated although nothing is missing. */
+    long getPathTestDelayMs() {
+        return 0;
     }
 
     final long getLastSentMs() {
@@ -279,6 +292,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     }
 
     void requestByDatagram(long nowMs) {
+        previousRequestedAtMs = requestedAtMs;
         requestedAtMs = nowMs;
         nextRequestMs = nowMs + getRetryDelayMs();
         unansweredRequestCount++;
@@ -299,14 +313,27 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     final void sendDatagram(Packet packet, long nowMs) {
         byte[] datagram = requireNonNull(datagramCodec).encode(packet);
         output.datagrams().add(datagram);
+        accountPacket(packet, true, datagram.length);
         occupyLink(datagram.length, nowMs);
     }
 
     final void writeStream(Packet packet, long nowMs) {
+        occupyLink(addStreamWrite(packet), nowMs);
+    }
+
+    /** Returns the length of the write. */
+    private int addStreamWrite(Packet packet) {
         byte[] bytes = streamCodec.encode(packet);
         output.streamWrites().add(bytes);
         isStreamUnanswered = true;
-        occupyLink(bytes.length, nowMs);
+        accountPacket(packet, false, bytes.length);
+        return bytes.length;
+    }
+
+    private static void accountPacket(Packet packet, boolean isDatagram, int byteCount) {
+        WireAccounting.getListener()
+                .addPacket(
+                        packet.kind().name(), packet.hasFrame() ? packet.payload() : NO_BYTES, isDatagram, byteCount);
     }
 
     private void handlePacket(Packet packet, boolean isDatagram, long nowMs) {

@@ -25,6 +25,10 @@ final class ResponseTimeout {
         return timeoutMs;
     }
 
+    boolean hasSample() {
+        return sampleCount > 0;
+    }
+
     /** Returns the timeout of the round trip alone, without the time in which a site builds a report. */
     long getRoundTripMs() {
         return roundTripMs;

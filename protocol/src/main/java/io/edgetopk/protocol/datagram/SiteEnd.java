@@ -92,6 +92,11 @@ public final class SiteEnd extends LinkEnd {
         return lastHeardMs + HEARTBEAT_INTERVAL_MS + timeout.getMs();
     }
 
+    @Override
+    boolean isLossLikely(long nowMs) {
+        return true;
+    }
+
     /** The reports since the last heartbeat have most likely arrived, and the coordinator asks for any other. */
     @Override
     List<SentFrame> listFramesForRequest() {

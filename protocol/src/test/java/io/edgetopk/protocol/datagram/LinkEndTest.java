@@ -116,6 +116,38 @@ final class LinkEndTest {
     }
 
     @Test
+    void repliesThatAlwaysTakeLongAreRequestedOnceAndWithoutACopy() {
+        for (int round = 0; round < 5; round++) {
+            link.runFor(Math.floorMod(ONE_WAY_MS - link.nowMs, LinkPair.TICK_MS));
+            link.site.send(new byte[1], Delivery.ROUTINE);
+            link.runFor(2 * ONE_WAY_MS);
+            link.coordinator.send(new byte[1], Delivery.URGENT);
+            link.runFor(ONE_WAY_MS + 80);
+            link.site.send(new byte[1], Delivery.URGENT);
+            link.runFor(ONE_WAY_MS);
+        }
+
+        assertThat(link.coordinator.streamWrites).hasSize(1);
+        assertThat(link.coordinator.sentDatagrams).hasSize(2 * 5 + 1);
+    }
+
+    @Test
+    void frameThatCrossesATickIsNoSampleOfTheRoundTrip() {
+        var end = new CoordinatorEnd(0, new SplittableRandom(1));
+        var site = new SiteEnd(true, () -> false);
+        end.expectFrame(1000, 0);
+        end.takeOutput().streamWrites().forEach(packet -> site.handleStreamPacket(packet, 0));
+        for (long arrivalMs : List.of(1005L, 1300L)) {
+            end.expectFrame(1000 - (arrivalMs - 1), arrivalMs - 1);
+            site.sendFrame(new byte[1], Delivery.STREAM, 32_000, arrivalMs);
+            site.takeOutput().datagrams().forEach(datagram -> end.handleDatagram(datagram, arrivalMs));
+        }
+        end.expectFrame(700, 1300);
+
+        assertThat(end.timeout.getRoundTripMs()).isEqualTo(300 + 30);
+    }
+
+    @Test
     void recoversFromAnOutageWithoutWaitingForTcp() {
         link.runFor(1 + ONE_WAY_MS);
         link.site.cutOff();
