@@ -72,6 +72,13 @@ final class CoordinatorCommand implements Callable<Integer> {
     private Duration electionTimeout;
 
     @Option(
+            names = "--long-tick",
+            description =
+                    "Let the sites report every 1.25 s at any round trip; the leader's value applies. Saves WAN bytes,"
+                            + " but a failover can then delay answers beyond 2 s.")
+    private boolean usesLongTick;
+
+    @Option(
             names = "--history-retention",
             defaultValue = "30d",
             paramLabel = "DURATION",
@@ -95,6 +102,7 @@ final class CoordinatorCommand implements Callable<Integer> {
                 PeerList.parse(peers),
                 raftListenAddress == null ? null : Addresses.parse(raftListenAddress),
                 (int) Math.min(electionTimeout.toMillis(), Integer.MAX_VALUE),
+                usesLongTick,
                 historyRetention,
                 new CoordinatorSettings(k, exactCounts, maxTrackedEntries, MEMORY_UNITS));
         CoordinatorServer.start(settings).awaitFailure();

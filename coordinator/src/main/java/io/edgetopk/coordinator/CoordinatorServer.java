@@ -34,6 +34,7 @@ import io.edgetopk.coordinator.state.QueryMaintenance;
 import io.edgetopk.coordinator.state.RecentStates;
 import io.edgetopk.coordinator.upgrade.ImportingStateMachine;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
@@ -103,7 +104,7 @@ public final class CoordinatorServer implements Closeable {
                 new CoordinatorProtocol(
                         settings.ranking(),
                         tasks -> tasks.parallelStream().forEach(Runnable::run),
-                        settings.electionTimeoutMs()),
+                        new TickSettings(settings.electionTimeoutMs(), settings.usesLongTick())),
                 recentStates,
                 new DriverEnvironment());
         replica = new RaftReplica(

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param peers the Raft address of every replica by id, this one included
  * @param raftListenAddress null to listen on this replica's entry of {@code peers}
+ * @param usesLongTick see {@link io.edgetopk.protocol.coordinator.TickSettings}
  */
 public record ServerSettings(
         String id,
@@ -23,6 +24,7 @@ public record ServerSettings(
         Map<String, InetSocketAddress> peers,
         @Nullable InetSocketAddress raftListenAddress,
         int electionTimeoutMs,
+        boolean usesLongTick,
         Duration historyRetention,
         CoordinatorSettings ranking) {
 

@@ -74,6 +74,7 @@ public final class TestCoordinators implements AutoCloseable {
                             peers,
                             null,
                             ReplicaSettings.DEFAULT_ELECTION_TIMEOUT_MS,
+                            /* usesLongTick= */ false,
                             Duration.ofDays(1),
                             new CoordinatorSettings(2, true, CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES)));
             startServer(id);

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
 import io.edgetopk.protocol.coordinator.RankingStatus;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.cluster.Cluster;
@@ -100,7 +101,10 @@ final class ProtocolRun implements ClusterObserver {
         }
         var settings = new CoordinatorSettings(scenario.traffic.k, scenario.exactCounts, scenario.maxTrackedEntries);
         for (int i = 1; i <= COORDINATOR_COUNT; i++) {
-            cluster.addCoordinator("c" + i).start(settings);
+            CoordinatorNode node = cluster.addCoordinator("c" + i);
+            node.setTickSettings(
+                    new TickSettings(CoordinatorProtocol.DEFAULT_ELECTION_TIMEOUT_MS, scenario.usesLongTick));
+            node.start(settings);
         }
         leader = cluster.initialize(List.of());
         statistics = leader.getProtocol().getStatistics();

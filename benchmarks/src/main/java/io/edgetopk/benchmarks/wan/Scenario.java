@@ -66,6 +66,7 @@ final class Scenario implements Cloneable {
     boolean hasActiveFollowers;
 
     boolean exactCounts;
+    boolean usesLongTick;
     int maxTrackedEntries = CoordinatorSettings.DEFAULT_MAX_TRACKED_ENTRIES;
     ComputationModel.Mode computation = ComputationModel.Mode.MODELLED;
 

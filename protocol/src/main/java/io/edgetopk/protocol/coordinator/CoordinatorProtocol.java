@@ -78,7 +78,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;
-    private final int electionTimeoutMs;
+    private final TickSettings tickSettings;
 
     /** The authenticated site of each open link. */
     private final Map<Long, String> siteIds = new HashMap<>();
@@ -105,12 +105,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner) {
-        this(settings, runner, DEFAULT_ELECTION_TIMEOUT_MS);
+        this(settings, runner, TickSettings.DEFAULT);
     }
 
-    /** {@code runner} verifies and plans the rankings. The tick leaves time for an election after {@code electionTimeoutMs}. */
-    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, int electionTimeoutMs) {
-        this.electionTimeoutMs = electionTimeoutMs;
+    /** {@code runner} verifies and plans the rankings. */
+    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, TickSettings tickSettings) {
+        this.tickSettings = tickSettings;
         this.settings = settings;
         this.runner = runner;
     }
@@ -179,7 +179,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, copies, runner, electionTimeoutMs, nowMs, output);
+                leader = new Leader(state, links, batcher, copies, runner, tickSettings, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }

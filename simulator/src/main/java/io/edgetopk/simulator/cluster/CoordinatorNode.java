@@ -2,6 +2,8 @@ package io.edgetopk.simulator.cluster;
 
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.network.Host;
 import io.edgetopk.simulator.network.Network;
@@ -20,6 +22,7 @@ public final class CoordinatorNode extends Node {
     private @Nullable CoordinatorDriver driver;
     private SimulatedRaftLog.@Nullable Snapshot savedSnapshot;
     private @Nullable CoordinatorSettings settings;
+    private TickSettings tickSettings = TickSettings.DEFAULT;
     private boolean isolated;
     private long maxApplyDelayUs;
     private long maxSubmissionDelayUs;
@@ -34,11 +37,17 @@ public final class CoordinatorNode extends Node {
         return archive;
     }
 
+    /** Applies from the next start on. */
+    public void setTickSettings(TickSettings newSettings) {
+        tickSettings = newSettings;
+    }
+
     /** Starts a process that restores the saved snapshot and replays the log from there. */
     public void start(CoordinatorSettings settings) {
         this.settings = settings;
         getHost().setListening(true);
-        driver = new CoordinatorDriver(cluster, this, startProcess(), new CoordinatorProtocol(settings));
+        driver = new CoordinatorDriver(
+                cluster, this, startProcess(), new CoordinatorProtocol(settings, ParallelRunner.SERIAL, tickSettings));
         if (savedSnapshot != null) {
             driver.restoreSnapshot(savedSnapshot);
         }

@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.ProtocolStatistics;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
@@ -116,7 +117,7 @@ public final class Leader {
             Batcher batcher,
             CopyCollector copies,
             ParallelRunner runner,
-            int electionTimeoutMs,
+            TickSettings tickSettings,
             long nowMs,
             Output output) {
         this.state = state;
@@ -125,7 +126,7 @@ public final class Leader {
         admission = new Admission(state, batcher, nowMs + ReachabilityMonitor.TIMEOUT_MS);
         recovery = new ReportRecovery(state, copies, admission, batcher);
         confirmer = new ProcessConfirmer(state.sites, batcher);
-        schedule = new TickSchedule(electionTimeoutMs, nowMs);
+        schedule = new TickSchedule(tickSettings, nowMs);
         reachability = new ReachabilityMonitor(batcher);
         plans = new PlanDispatcher(state.rankings, schedule, reachability, runner);
         delays = new DelayMonitor(state.rankings, schedule);

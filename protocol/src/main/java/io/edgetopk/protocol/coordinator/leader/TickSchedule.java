@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.message.Message.Schedule;
 
@@ -59,7 +60,7 @@ final class TickSchedule {
     /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
     private static final long EPOCH_TOLERANCE_MS = 100;
 
-    private final int electionTimeoutMs;
+    private final TickSettings settings;
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
@@ -73,8 +74,8 @@ final class TickSchedule {
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
-    TickSchedule(int electionTimeoutMs, long nowMs) {
-        this.electionTimeoutMs = electionTimeoutMs;
+    TickSchedule(TickSettings settings, long nowMs) {
+        this.settings = settings;
         currentTickMs = nowMs;
     }
 
@@ -106,9 +107,10 @@ final class TickSchedule {
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
         double availableMs = Publication.MAX_FRESH_AGE_MS
                 - marginMs
-                - electionTimeoutMs
+                - settings.electionTimeoutMs()
                 - VOTING_MS
                 - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
+        availableMs = settings.usesLongTick() ? Double.POSITIVE_INFINITY : availableMs;
         int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
