@@ -14,7 +14,7 @@ final class BaselineRun {
     private static final long START_EPOCH_MS = 1_800_000_000_300L;
 
     /** The product itself, with its coding, transport and faults, but no slack for the ranked keys. */
-    private static final String EXACT_COUNTS = "exact counts";
+    static final String EXACT_COUNTS = "exact counts";
 
     /** The means per site and second after the warm-up, in both directions. */
     record Cost(double messages, double payloadBytes, double ipBytes) {}
@@ -25,13 +25,14 @@ final class BaselineRun {
      * Returns the costs by the name of the baseline. Those in lockstep take the tick of {@code product} and pay its
      * upkeep. The floor pays none.
      *
+     * @param runsAll false to omit baselines that are not the best in any scenario of the {@link TargetTable}
      * @throws IllegalStateException on a wrong ranking
      */
-    static Map<String, Cost> run(RunResult product) {
+    static Map<String, Cost> run(RunResult product, boolean runsAll) {
         Scenario scenario = product.scenario();
         Map<String, Cost> costs = new LinkedHashMap<>();
         double siteSeconds = (double) scenario.traffic.siteCount * scenario.durationSeconds;
-        runInLockstep(scenario, product.seed(), product.getTickMs())
+        runInLockstep(scenario, product.seed(), product.getTickMs(), runsAll)
                 .forEach((name, totals) -> costs.put(
                         name,
                         new Cost(
@@ -49,11 +50,11 @@ final class BaselineRun {
         return costs;
     }
 
-    private static Map<String, CostTotals> runInLockstep(Scenario scenario, long seed, int tickMs) {
+    private static Map<String, CostTotals> runInLockstep(Scenario scenario, long seed, int tickMs, boolean runsAll) {
         long endEpochMs = START_EPOCH_MS + 1000L * scenario.getEndSecond();
         var traffic = new Traffic(scenario.traffic, seed, START_EPOCH_MS, scenario.getInitialRankings());
         traffic.reserveKeys(endEpochMs);
-        var lockstep = new Lockstep(traffic, scenario.traffic);
+        var lockstep = new Lockstep(traffic, scenario.traffic, runsAll);
         List<Scenario.Ranking> pending = new ArrayList<>(scenario.rankings);
         for (long epochMs = START_EPOCH_MS; epochMs + tickMs <= endEpochMs; epochMs += tickMs) {
             double seconds = traffic.toRunSeconds(epochMs);

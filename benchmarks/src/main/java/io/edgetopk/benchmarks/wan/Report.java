@@ -66,7 +66,7 @@ final class Report {
                 result.getSocketRate(),
                 result.getSiteRate(Totals.IP_BYTES) - result.getSiteRate(Totals.UDP_BYTES),
                 result.getSiteRate(Totals.IP_BYTES) * (to - from) / 1000,
-                findMax(result, ranking -> ranking.delays().getMaxSeconds(from, to)),
+                findMaxDelay(result),
                 findMax(result, ranking -> ranking.currentDelays().getMaxSeconds(from, to)));
     }
 
@@ -137,6 +137,13 @@ final class Report {
                 totals.get(Totals.PLANS) / seconds,
                 totals.get(Totals.ENTRY_SECONDS) / seconds,
                 totals.get(Totals.BUSY_SECONDS) / seconds);
+    }
+
+    /** Returns the longest delay of any ranking after the warm-up, in seconds. */
+    static double findMaxDelay(RunResult result) {
+        Scenario scenario = result.scenario();
+        return findMax(
+                result, ranking -> ranking.delays().getMaxSeconds(scenario.warmUpSeconds, scenario.getEndSecond()));
     }
 
     private static double findMax(RunResult result, ToDoubleFunction<RankingMonitor.Result> figure) {

@@ -4,8 +4,10 @@ import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.workload.stream.WorkloadKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -50,6 +52,9 @@ final class ScenarioOptions {
     @Option(names = "--exact-counts", description = "Makes every ranking publish exact counts.")
     private boolean exactCounts;
 
+    @Option(names = "--long-tick", description = "As for a coordinator: a tick of 1.25 s at any round trip.")
+    private boolean usesLongTick;
+
     @Option(names = "--computation", description = "How the leader's work takes time: ${COMPLETION-CANDIDATES}.")
     private ComputationModel.Mode computation = ComputationModel.Mode.MODELLED;
 
@@ -85,6 +90,7 @@ final class ScenarioOptions {
             scenario.roundTripsMs = values;
         });
         scenario.exactCounts |= exactCounts;
+        scenario.usesLongTick = usesLongTick;
         scenario.computation = computation;
         Optional.ofNullable(retainedNames).ifPresent(names -> retainRankings(scenario, names));
         Optional.ofNullable(addedRankings)
@@ -98,6 +104,27 @@ final class ScenarioOptions {
             }
             names.add(ranking.name());
         }
+    }
+
+    /** Returns true if the figures that are frozen for a scenario no longer apply to it. */
+    boolean changesTraffic() {
+        return computation != ComputationModel.Mode.MODELLED
+                || Stream.of(
+                                siteCount,
+                                lostSiteCount,
+                                eventsPerSecond,
+                                kind,
+                                ageSeconds,
+                                warmUpSeconds,
+                                durationSeconds,
+                                roundTripsMs,
+                                lossRate,
+                                retainedNames,
+                                addedRankings,
+                                nanosPerEntry,
+                                nanosPerByte,
+                                coldFactor)
+                        .anyMatch(Objects::nonNull);
     }
 
     static void checkAtLeast(String option, int value, int minimum) {

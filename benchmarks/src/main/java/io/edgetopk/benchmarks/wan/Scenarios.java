@@ -73,8 +73,7 @@ final class Scenarios {
             });
 
     /** The load of the requirements, on {@code default} and an hourly ranking. */
-    private static final Consumer<Scenario> HOURLY =
-            CDN_KEYS.andThen(s -> s.rankings.add(new Ranking("hourly", "window=hour grace=15s", 0)));
+    private static final Consumer<Scenario> HOURLY = rankHourly("15s");
 
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.roundTripsMs = List.of(300);
 
@@ -89,6 +88,7 @@ final class Scenarios {
             define("events", "first-events", HOURLY, measure(0, 15), startHour(1_800)),
             define("events", "new-hour", HOURLY, age(60), measure(18, 12), startHour(20)),
             define("events", "hour-closed", HOURLY, age(60), measure(33, 12), startHour(20)),
+            define("events", "hour-open", rankHourly("1m"), age(60), measure(33, 12), startHour(20)),
             define("events", "five-created", CDN, age(60), createFive(15), measure(14, 16)),
             define("events", "crowd-arrives", CDN, SIX, send(WorkloadKind.CDN_CROWD, 300), measure(20, 40), s -> {
                 s.traffic.flashStartSeconds = 22;
@@ -272,6 +272,10 @@ final class Scenarios {
             s.warmUpSeconds = warmUpSeconds;
             s.durationSeconds = durationSeconds;
         };
+    }
+
+    private static Consumer<Scenario> rankHourly(String grace) {
+        return CDN_KEYS.andThen(s -> s.rankings.add(new Ranking("hourly", "window=hour grace=" + grace, 0)));
     }
 
     private static Consumer<Scenario> startHour(int seconds) {

@@ -46,6 +46,12 @@ public final class WanBenchmark implements Callable<Integer> {
     @Option(names = "--baselines", description = "Also runs the baselines and the floor, with the protocol's tick.")
     private boolean runBaselines;
 
+    @Option(
+            names = "--targets",
+            description =
+                    "Runs the scenarios that have targets, in place of SCENARIO, and compares them with release 0.4.0 and its frozen baselines.")
+    private boolean runTargets;
+
     @Option(names = "--chart", paramLabel = "FILE", description = "Draws the comparison of the first seed as SVG.")
     private @Nullable Path chartFile;
 
@@ -85,6 +91,7 @@ public final class WanBenchmark implements Callable<Integer> {
         command.commandLine()
                 .getOut()
                 .append(Report.format(results, intervalSeconds))
+                .append(runTargets ? TargetTable.format(results) : "")
                 .flush();
         if (chartFile != null) {
             Files.writeString(
@@ -98,10 +105,16 @@ public final class WanBenchmark implements Callable<Integer> {
 
     private List<Scenario> selectScenarios() {
         try {
-            List<Scenario> scenarios = selectors.stream()
-                    .flatMap(selector -> Scenarios.select(selector).stream())
-                    .toList();
+            List<Scenario> scenarios = runTargets
+                    ? TargetTable.createScenarios()
+                    : selectors.stream()
+                            .flatMap(selector -> Scenarios.select(selector).stream())
+                            .toList();
             scenarios.forEach(options::applyTo);
+            if (runTargets && options.changesTraffic()) {
+                throw new IllegalArgumentException(
+                        "--targets takes no option that changes a scenario's traffic, rankings, links or timing");
+            }
             ScenarioOptions.checkAtLeast("--threads", threadCount, 1);
             return scenarios;
         } catch (IllegalArgumentException e) {
@@ -115,8 +128,8 @@ public final class WanBenchmark implements Callable<Integer> {
         long startNanos = System.nanoTime();
         try {
             RunResult result = new ProtocolRun(scenario, seed, trace ? log : line -> {}).run();
-            if (runBaselines) {
-                result = result.withBaselines(BaselineRun.run(result));
+            if (runBaselines && (!runTargets || TargetTable.hasBaseline(scenario))) {
+                result = result.withBaselines(BaselineRun.run(result, !runTargets));
             }
             log.accept("done in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
             return Optional.of(result);

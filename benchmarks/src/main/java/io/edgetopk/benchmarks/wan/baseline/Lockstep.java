@@ -35,15 +35,17 @@ public final class Lockstep {
     private final Floor floor;
     private final Map<String, CostTotals> initialTotals = new LinkedHashMap<>();
 
-    /** {@code traffic} must have reserved the keys of the whole run. */
-    public Lockstep(Traffic traffic, TrafficSpec spec) {
+    /** {@code traffic} must have reserved the keys of the whole run. Without {@code runsAll}, three slow and dear baselines are omitted. */
+    public Lockstep(Traffic traffic, TrafficSpec spec, boolean runsAll) {
         this.traffic = traffic;
         siteCount = spec.siteCount;
         forwarding = new Forwarding(getLinks(FORWARDING));
         tickDeltas = new TickDeltas(getLinks(TICK_DELTAS), spec);
-        factories.put("TPUT", Tput::new);
-        factories.put("textbook offsets", TextbookOffsets::new);
-        factories.put("zero slack", (ranking, sink) -> new ZeroSlack(ranking, sink, sink.createEncodings()));
+        if (runsAll) {
+            factories.put("TPUT", Tput::new);
+            factories.put("textbook offsets", TextbookOffsets::new);
+            factories.put("zero slack", (ranking, sink) -> new ZeroSlack(ranking, sink, sink.createEncodings()));
+        }
         factories.keySet().forEach(this::getLinks);
         List<LinkEncoding> sharedEncodings = getLinks(SHARED_ZERO_SLACK).createEncodings();
         factories.put(SHARED_ZERO_SLACK, (ranking, sink) -> new ZeroSlack(ranking, sink, sharedEncodings));
