@@ -15,6 +15,8 @@ final class PacketAttribution {
     private static final String BYTES = "written bytes ";
     private static final String PAYLOAD = "written payload ";
 
+    private static final Set<String> DATA_KINDS = Set.of("DATA", "CONTINUED", "BULK");
+
     /** Arrays are equal only by identity. */
     private final Set<byte[]> sentFrames = Collections.newSetFromMap(new WeakHashMap<>());
 
@@ -52,7 +54,7 @@ final class PacketAttribution {
     }
 
     private String findCause(String kind, byte[] frame) {
-        boolean isData = kind.equals("DATA") || kind.equals("BULK");
+        boolean isData = DATA_KINDS.contains(kind);
         if (!isData || frame.length == 0) {
             return isData ? "heartbeat" : kind.toLowerCase(Locale.ROOT);
         }

@@ -187,7 +187,8 @@ public final class CoordinatorEnd extends LinkEnd {
                 tickByteCount = 0;
             }
             tickByteCount += isDatagram ? packet.payload().length : 0;
-            if (isDatagram && packet.kind() == Kind.DATA && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
+            boolean isData = packet.kind() == Kind.DATA || packet.kind() == Kind.CONTINUED;
+            if (isDatagram && isData && replyAwaitedSinceMs == NEVER && nowMs >= nextTickMs) {
                 metTickMs = nextTickMs;
                 metTickDelayMs = nowMs - nextTickMs;
             }

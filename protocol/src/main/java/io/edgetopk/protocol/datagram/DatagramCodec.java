@@ -82,7 +82,8 @@ public final class DatagramCodec {
 
     byte[] encode(Packet packet) {
         long number = nextPacketNumber++;
-        long fields = (long) KINDS.indexOf(packet.kind()) << (2 * FRAME_COUNTER_BITS)
+        long fields = (long) KINDS.indexOf(packet.kind() == Kind.CONTINUED ? Kind.CLOSE : packet.kind())
+                        << (2 * FRAME_COUNTER_BITS)
                 | (packet.acknowledgement() & FRAME_COUNTER_MASK) << FRAME_COUNTER_BITS
                 | (packet.sequence() & FRAME_COUNTER_MASK);
         byte[] datagram = ByteBuffer.allocate(OVERHEAD_BYTES + packet.payload().length)
@@ -132,7 +133,9 @@ public final class DatagramCodec {
             highestReceived = number;
         }
         receivedBits |= 1 << (highestReceived - number);
-        return new Packet(KINDS.get(fields >>> (2 * FRAME_COUNTER_BITS)), acknowledgement, sequence, frame);
+        Kind kind = KINDS.get(fields >>> (2 * FRAME_COUNTER_BITS));
+        return new Packet(
+                kind == Kind.CLOSE && frame.length > 0 ? Kind.CONTINUED : kind, acknowledgement, sequence, frame);
     }
 
     /** Returns the first value from {@code minimum} on whose lowest {@code bitCount} bits are those of {@code bits}. */

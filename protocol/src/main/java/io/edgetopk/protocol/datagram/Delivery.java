@@ -14,5 +14,7 @@ public enum Delivery {
     /** Like {@link #STREAM}, as a test of the link, which ends if the peer does not respond. */
     PROBE,
     /** On the TLS stream only. It arrives after all earlier frames, but later ones that are not bulk do not wait for it. */
-    BULK
+    BULK,
+    /** Like {@link #ROUTINE}, and the sender's next frame follows at once. The receiver requests that one if it does not arrive. */
+    CONTINUED
 }

@@ -19,6 +19,7 @@ final class FrameSequencer {
         final long sequence;
         final byte[] bytes;
         final long sentAtMs;
+        final boolean isContinued;
 
         /** True once it was also written to TLS, which will deliver it. */
         boolean isOnStream;
@@ -26,9 +27,10 @@ final class FrameSequencer {
         /** True once it was sent as a datagram beside a stream that carries all frames. */
         boolean hasBackupCopy;
 
-        private SentFrame(long sequence, byte[] bytes, long sentAtMs) {
-            this.sequence = sequence;
-            this.bytes = bytes;
+        private SentFrame(Packet packet, long sentAtMs) {
+            sequence = packet.sequence();
+            bytes = packet.payload();
+            isContinued = packet.kind() == Packet.Kind.CONTINUED;
             this.sentAtMs = sentAtMs;
         }
     }
@@ -61,8 +63,8 @@ final class FrameSequencer {
         return sentCount++;
     }
 
-    SentFrame retainUntilAcknowledged(long sequence, byte[] frame, long nowMs) {
-        unacknowledged.add(new SentFrame(sequence, frame, nowMs));
+    SentFrame retainUntilAcknowledged(Packet packet, long nowMs) {
+        unacknowledged.add(new SentFrame(packet, nowMs));
         return unacknowledged.getLast();
     }
 

@@ -69,6 +69,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     boolean sendsExtraCopy;
 
     private long gapDeadlineMs = NEVER;
+
+    /** The latest frame that a {@link Kind#CONTINUED} has announced, and when it is overdue. */
+    private long announcedSequence = -1;
+
+    private long announcedDeadlineMs = NEVER;
     private long requestedAtMs = Long.MIN_VALUE;
     private long previousRequestedAtMs;
     private long nextRequestMs = Long.MIN_VALUE;
@@ -107,14 +112,15 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             addStreamWrite(new Packet(Kind.BULK, frames.getReceivedCount(), frames.getSentCount(), frame));
             return;
         }
-        var packet = new Packet(Kind.DATA, frames.getReceivedCount(), frames.allocateSequence(), frame);
+        Kind kind = delivery == Delivery.CONTINUED ? Kind.CONTINUED : Kind.DATA;
+        var packet = new Packet(kind, frames.getReceivedCount(), frames.allocateSequence(), frame);
         boolean fits = frame.length > 0
                 && frame.length <= DatagramCodec.MAX_FRAME_BYTES
                 && packet.sequence() - frames.getAcknowledgedCount() < DatagramCodec.MAX_FRAMES_AHEAD;
         boolean isDatagram = usesDatagrams && fits && hasCapacity(nowMs);
         boolean isOnStream = !isDatagram || delivery == Delivery.STREAM || delivery == Delivery.PROBE;
         if (datagramCodec != null && fits) {
-            frames.retainUntilAcknowledged(packet.sequence(), frame, nowMs).isOnStream = isOnStream;
+            frames.retainUntilAcknowledged(packet, nowMs).isOnStream = isOnStream;
         }
         if (isDatagram) {
             sendDatagram(packet, nowMs);
@@ -200,7 +206,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
         // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
-        boolean needsCopy = usesStream && (nowMs >= gapDeadlineMs || isLossLikely(nowMs));
+        boolean needsCopy = usesStream && (nowMs >= getLossDeadlineMs() || isLossLikely(nowMs));
         int copyCount = unansweredRequestCount > 0 ? 2 : needsCopy ? 1 : 0;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
@@ -340,6 +346,11 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         int deliveredCount = output.receivedFrames().size();
         frames.handlePacket(packet, output.receivedFrames());
         gapDeadlineMs = frames.hasGap() ? Math.min(gapDeadlineMs, nowMs + REORDERING_MS) : NEVER;
+        if (packet.kind() == Kind.CONTINUED && packet.sequence() >= announcedSequence) {
+            // It takes the link as long as one datagram, and a segment of the bulk lane can precede it.
+            announcedSequence = packet.sequence() + 1;
+            announcedDeadlineMs = nowMs + REORDERING_MS + 2000L * DatagramCodec.MAX_DATAGRAM_BYTES / linkBytesPerSecond;
+        }
         if (packet.kind() == Kind.REQUEST && isDatagram) {
             repeatByDatagram(Kind.RESPONSE, removeFramesInFlight(frames.listUnacknowledged(), nowMs), nowMs);
         } else if (packet.kind() == Kind.REQUEST) {
@@ -375,7 +386,12 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     }
 
     private long getMissingSinceMs() {
-        return Math.min(gapDeadlineMs, getExpectationDeadlineMs());
+        return Math.min(getLossDeadlineMs(), getExpectationDeadlineMs());
+    }
+
+    /** Returns when a frame that the peer is known to have sent counts as lost. */
+    private long getLossDeadlineMs() {
+        return Math.min(gapDeadlineMs, frames.getReceivedCount() > announcedSequence ? NEVER : announcedDeadlineMs);
     }
 
     /**
@@ -411,20 +427,27 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     private void repeatOnStream(Kind kind, List<SentFrame> candidates, long nowMs) {
         List<SentFrame> repeated =
                 candidates.stream().filter(frame -> !frame.isOnStream).toList();
+        boolean isKindSent = false;
         for (int index = 0; index < repeated.size(); index++) {
             repeated.get(index).isOnStream = true;
-            writeStream(createRepetition(kind, repeated, index), nowMs);
+            Packet packet = createRepetition(kind, repeated, index);
+            writeStream(packet, nowMs);
+            isKindSent = packet.kind() == kind;
         }
-        if (repeated.isEmpty()) {
+        if (!isKindSent) {
             writeStream(createControl(kind), nowMs);
         }
     }
 
-    /** Only the last of several frames is a request, so that the peer responds once. */
+    /** Only the last of several frames is a request, so that the peer responds once. A frame still announces the next, which may be lost too. */
     private Packet createRepetition(Kind kind, List<SentFrame> repeated, int index) {
         SentFrame frame = repeated.get(index);
         Kind packetKind = kind == Kind.REQUEST && index < repeated.size() - 1 ? Kind.DATA : kind;
-        return new Packet(packetKind, frames.getReceivedCount(), frame.sequence, frame.bytes);
+        return new Packet(
+                frame.isContinued ? Kind.CONTINUED : packetKind,
+                frames.getReceivedCount(),
+                frame.sequence,
+                frame.bytes);
     }
 
     /** Datagrams are not queued. While the link has more backlog than one tick may cause, frames use TLS, whose driver paces them. */

@@ -10,7 +10,7 @@ package io.edgetopk.protocol.datagram;
 record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
     static final long NO_FRAME = -1;
 
-    /** The ordinals are the wire format. The first four fit a datagram's header, and the others use only TLS. */
+    /** The ordinals are the wire format. The first four fit a datagram's header, and the others but the last use only TLS. */
     enum Kind {
         /** A frame, or only an acknowledgement. */
         DATA,
@@ -33,7 +33,9 @@ record Packet(Kind kind, long acknowledgement, long sequence, byte[] payload) {
         /** Coordinator to site: ends {@link #LOSSY}. */
         CLEAN,
         /** Coordinator to site: an {@link #OFFER} of keys without a test, for the start of a later session. */
-        KEYS
+        KEYS,
+        /** {@link #DATA} of {@link Delivery#CONTINUED}. In a datagram it has the code of {@link #CLOSE}, which has no frame. */
+        CONTINUED
     }
 
     static Packet createControl(Kind kind, long acknowledgement) {

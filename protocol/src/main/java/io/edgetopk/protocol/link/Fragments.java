@@ -43,7 +43,8 @@ public final class Fragments {
             var fragment = new Fragment(lane, end == bytes.length, Arrays.copyOfRange(bytes, start, end));
             // A gap reveals the loss of any fragment but the last, so only that one of many gets a second copy.
             boolean omitsCopy = delivery == Delivery.URGENT && !fragment.isLast() && bytes.length > MAX_COPIED_BYTES;
-            Delivery fragmentDelivery = omitsCopy ? Delivery.ROUTINE : delivery;
+            boolean isContinued = omitsCopy || (delivery == Delivery.ROUTINE && !fragment.isLast());
+            Delivery fragmentDelivery = isContinued ? Delivery.CONTINUED : delivery;
             byte[] frame = MessageCodec.encode(fragment);
             output.sends().add(new Output.Send(linkId, frame, linkBytesPerSecond, fragmentDelivery));
         }

@@ -83,16 +83,20 @@ final class ReportSender {
                                 .mapToInt(group -> estimateByteCount(group.payload()))
                                 .sum()
                         <= Fragments.MAX_COPIED_BYTES;
-        if ((isTick && groups.isEmpty()) || (endsTick && !sendsCopies && groups.size() > (isTick ? 1 : 0))) {
+        // A timeout reveals the loss of a scheduled tick's first frame, and each of its frames announces the next.
+        boolean isExpected = isTick && isScheduled;
+        if ((isTick && groups.isEmpty())
+                || (endsTick && !sendsCopies && !isExpected && groups.size() > (isTick ? 1 : 0))) {
             groups.add(new Group(List.of(), new Payload(new byte[0], List.of())));
         }
         for (int index = 0; index < groups.size(); index++) {
             boolean announcesTick = isTick && index == 0;
             Report report = createReport(
                     groups.get(index), Lane.ROUTINE, tick, announcesTick, announcesTick ? status : null, nowMs);
-            // A timeout reveals the loss of a scheduled tick's first frame, and a gap that of any other but the last.
-            boolean isLossDetected = (announcesTick && isScheduled) || hasPacedParts || index < groups.size() - 1;
-            Delivery delivery = isLossDetected && !sendsCopies ? Delivery.ROUTINE : Delivery.URGENT;
+            boolean isLast = index == groups.size() - 1;
+            boolean isLossDetected = isExpected || hasPacedParts || !isLast;
+            Delivery delivery =
+                    !isLossDetected || sendsCopies ? Delivery.URGENT : isLast ? Delivery.ROUTINE : Delivery.CONTINUED;
             scheduler.recordRoutineFrame(
                     Fragments.estimateLinkBytes(link.sendMessage(report, delivery), delivery), nowMs);
         }

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.datagram;
 import static io.edgetopk.protocol.datagram.LinkPair.ONE_WAY_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -96,6 +97,23 @@ final class LinkEndTest {
         assertThat(link.site.streamWrites)
                 .filteredOn(packet -> packet.length > 1000)
                 .hasSize(1);
+    }
+
+    /** Bit i of {@code lostFrames} is set if frame i is lost. No later frame reveals the loss of the last. */
+    @ParameterizedTest
+    @CsvSource({"0,0", "4,1", "5,2", "6,2", "7,3"})
+    void lastFramesOfABurstAreRepairedWithoutAnotherFrame(int lostFrames, int maxRepairCount) {
+        link.runFor(Math.floorMod(ONE_WAY_MS - link.nowMs, LinkPair.TICK_MS));
+        link.site.datagramDelaysMs =
+                () -> ((lostFrames >> (link.site.sentDatagrams.size() - 1)) & 1) == 1 ? List.of() : List.of(ONE_WAY_MS);
+        for (Delivery delivery : List.of(Delivery.CONTINUED, Delivery.CONTINUED, Delivery.ROUTINE)) {
+            link.site.send(new byte[1000], delivery);
+        }
+        link.runFor(ONE_WAY_MS + maxRepairCount * (100 + 2 * ONE_WAY_MS));
+
+        assertThat(link.coordinator.receivedFrames).hasSameSizeAs(link.site.sentFrames);
+        link.runFor(500);
+        assertThat(link.coordinator.streamWrites).hasSizeLessThanOrEqualTo(maxRepairCount);
     }
 
     @Test
@@ -371,11 +389,12 @@ final class LinkEndTest {
                     .toList();
             side.streamDelayMs = () -> ONE_WAY_MS + random.nextInt(1 << random.nextInt(11));
         }
+        List<Delivery> deliveries = List.copyOf(EnumSet.complementOf(EnumSet.of(Delivery.BULK)));
         for (int step = 0; step < 600; step++) {
             byte[] frame = new byte[random.nextInt(1 << random.nextInt(12))];
             random.nextBytes(frame);
             (random.nextBoolean() ? pair.site : pair.coordinator)
-                    .send(frame, List.of(Delivery.values()).get(random.nextInt(4)));
+                    .send(frame, deliveries.get(random.nextInt(deliveries.size())));
             pair.runFor(random.nextInt(1 << random.nextInt(11)));
         }
         pair.runFor(60_000);
