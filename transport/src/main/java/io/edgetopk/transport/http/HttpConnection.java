@@ -65,6 +65,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean keepsAlive;
         Router.@Nullable Match route;
 
+        @Nullable
+        Caller caller;
+
         /** Null once the request is answered. */
         @Nullable
         RequestBody body;
@@ -257,15 +260,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .findRoute(
                         head.method().name(), target.path(), target.parameters().keySet());
         server.getBrowserPolicy().checkRequest(head, current.route.scope());
-        server.getSettings()
-                .tokens()
-                .checkAccess(current.route.scope(), head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        current.caller = new Caller(
+                server.getSettings().tokens(),
+                server.getRouter().getTokenStore(),
+                current.route,
+                head.headers().get(HttpHeaderNames.AUTHORIZATION));
+        current.route = current.caller.admitRequest();
     }
 
     private void dispatchRequest(Exchange current) {
         Router.Match route = requireNonNull(current.route);
         RequestBody body = requireNonNull(current.body);
+        Caller caller = requireNonNull(current.caller);
         var request = new Request(
+                caller,
                 current.head.headers(),
                 route.pathParameters(),
                 RequestTargets.decodeTarget(current.head.uri()).parameters(),
@@ -282,7 +290,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                                     return route.handler().handleRequest(large);
                                 },
                                 server.getLargeBodyWorkers());
-        handled.whenComplete((response, failure) -> {
+        // A linearizable read can be what brings the revocation of its token to this replica.
+        CompletionStage<Response> checked = current.head.method().equals(HttpMethod.GET)
+                ? handled.whenComplete((response, failure) -> caller.checkAccess())
+                : handled;
+        checked.whenComplete((response, failure) -> {
             Response result = failure == null ? response : toErrorResponse(current, failure);
             if (channel.eventLoop().inEventLoop()) {
                 sendResponse(current, result);
@@ -329,8 +341,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (streamConsumer != null && !current.head.method().equals(HttpMethod.HEAD)) {
             timer.cancel(false);
             current.isStreaming = true;
-            streamConsumer.accept(
-                    new ServerEventStream(channel, server.getPendingWrites(channel), response.isGzip(), timeoutNanos));
+            streamConsumer.accept(new ServerEventStream(
+                    channel,
+                    server.getPendingWrites(channel),
+                    response.isGzip(),
+                    timeoutNanos,
+                    requireNonNull(current.caller)::hasAccess));
             return;
         }
         server.getPendingWrites(channel).addWrite(response.getBody(), written);

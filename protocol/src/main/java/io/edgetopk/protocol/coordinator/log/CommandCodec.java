@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.NamedToken;
 import io.edgetopk.protocol.coordinator.Precondition;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
@@ -45,7 +46,10 @@ public final class CommandCodec {
         DELETE_RANKING,
         UPDATE_PERIODS,
         CONDITIONAL,
-        UPDATE_QUERIES
+        UPDATE_QUERIES,
+        REVOKE,
+        CREATE_TOKEN,
+        REVOKE_TOKEN
     }
 
     private enum UpdateType {
@@ -84,6 +88,17 @@ public final class CommandCodec {
             writer.writeEnum(CommandType.RESET);
             writer.writeString(reset.siteId());
             writer.writeBoolean(reset.discardsReports());
+        } else if (command instanceof Command.Revoke revoke) {
+            writer.writeEnum(CommandType.REVOKE);
+            writer.writeString(revoke.siteId());
+            writer.writeUnsigned(revoke.issuedBeforeMs());
+            writer.writeBoolean(revoke.discardsReports());
+        } else if (command instanceof Command.CreateToken create) {
+            writer.writeEnum(CommandType.CREATE_TOKEN);
+            create.token().write(writer);
+        } else if (command instanceof Command.RevokeToken revoke) {
+            writer.writeEnum(CommandType.REVOKE_TOKEN);
+            writer.writeString(revoke.name());
         } else if (command instanceof PutRanking put) {
             writer.writeEnum(CommandType.PUT_RANKING);
             writer.writeString(put.name());
@@ -130,6 +145,9 @@ public final class CommandCodec {
             case CONDITIONAL -> new Command.Conditional(Precondition.read(reader), decode(reader.readBytes()));
             case RETIRE -> new Retire(reader.readString());
             case RESET -> new Reset(reader.readString(), reader.readBoolean());
+            case REVOKE -> new Command.Revoke(reader.readString(), reader.readUnsigned(), reader.readBoolean());
+            case CREATE_TOKEN -> new Command.CreateToken(NamedToken.read(reader));
+            case REVOKE_TOKEN -> new Command.RevokeToken(reader.readString());
             case PUT_RANKING ->
                 new PutRanking(reader.readString(), RankingDefinition.read(reader), OmittedSettings.read(reader));
             case DELETE_RANKING -> new DeleteRanking(reader.readString());
