@@ -215,7 +215,8 @@ class GoldenFormatTest {
                 new Probe()));
 
         var added = new EventCounts(900, 2, -1);
-        var status = new Message.StatusChange(-3000, 2, new TreeMap<>(Map.of(1, added, 3, EventCounts.ZERO, 4, added)));
+        var status = new Message.StatusChange(
+                -3000, 2, new TreeMap<>(Map.of(1, added, 3, EventCounts.ZERO, 4, added)), 3 << 20);
         List<RankingReport> reports = List.of(
                 new RankingReport(3, 1500, 0),
                 new RankingReport(4, 1500, 0),
