@@ -57,3 +57,14 @@ cold starts, and each change of the catalog restarted all sessions.
 
 With every clock moved by libfaketime and one of three sites down for three hours, those three periods were final and exact 4.2 s after the
 site's start.
+
+## Weeks and months
+
+A week or a month is one pane, like a day, so only its boundaries were new. A week starts on Monday. Two things did not scale:
+
+- Final answers expired with the samples after 30 days, so January's would have gone before February's closed. They now have their own
+  retention. A period still waits for its final answer only as long as the samples' retention, because the sites keep its counts meanwhile.
+- Every pass of the backup at the sites went over all stored answers. An hourly ranking now has 9,600, so a pass covers the last 30 days,
+  and one pass a minute covers all.
+
+A month of single-use keys stays on a site's disk until the month is final: 4.7 TB at 200,000 events/s with 10% of them, extrapolated.
