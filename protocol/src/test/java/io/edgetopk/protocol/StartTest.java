@@ -31,6 +31,9 @@ class StartTest {
 
     private long maxDelayMs;
 
+    /** If true, the first site has two new ranked keys every 500 ms, whose order the other sites' borders leave open. */
+    private boolean addsTiedKeys;
+
     StartTest() {
         cluster.checksRestoredReplica = false;
         cluster.sites.forEach(site -> {
@@ -92,12 +95,7 @@ class StartTest {
         cluster.sent.clear();
         sendTraffic("default", "", 10_000);
 
-        List<TestCluster.Sent> cuts = cluster.sent.stream()
-                .filter(sent -> sent.site() == cluster.sites.get(0)
-                        && sent.message() instanceof Message.Report report
-                        && report.rankings().stream().anyMatch(part -> part.sealAgeMs() >= 0)
-                        && report.diffs().get(0).length > 4)
-                .toList();
+        List<TestCluster.Sent> cuts = listCuts();
         for (int index = 2; index < cuts.size(); index++) {
             assertThat(cuts.get(index).timeMs() - cuts.get(index - 1).timeMs())
                     .isBetween(850L, index < 4 ? 1050L : 1000L);
@@ -105,6 +103,54 @@ class StartTest {
         assertThat(cuts).hasSizeGreaterThan(9);
         assertThat(((Message.Report) cuts.get(cuts.size() - 1).message()).rankings())
                 .noneMatch(Message.RankingReport::isExtraCut);
+    }
+
+    /** The second plan arrives over a tick after the cut that it is for, and a third cut would need a round of its own. */
+    @Test
+    void secondCutIsHeldUntilItsProof() {
+        cluster.commitDelayMs = 750;
+        addsTiedKeys = true;
+        cluster.sent.clear();
+        sendTrafficUntilProof();
+
+        assertThat(listCuts()).hasSize(2);
+        sendTraffic("default", "", 200);
+        assertThat(listCuts()).hasSize(3);
+    }
+
+    @Test
+    void laterCutIsHeldOnceARoundHasMissedOne() {
+        sendTraffic("default", "", 8000);
+        addsTiedKeys = true;
+        cluster.extraDelayMs = (site, message) -> message instanceof Message.PlanUpdate ? 700 : 0;
+        maxDelayMs = 0;
+        sendTraffic("default", "", 8000);
+
+        assertThat(maxDelayMs).isLessThan(4500);
+    }
+
+    @Test
+    void firstCutThatOmitsKeysWaitsForALatePlan() {
+        cluster.extraDelayMs = (site, message) -> message instanceof Message.PlanUpdate ? 1500 : 0;
+        sendTraffic("default", "", 700);
+        long firstWatermark = getCertifiedWatermark();
+        sendTraffic("default", "", 1300);
+
+        assertThat(getCertifiedWatermark()).isPositive().isEqualTo(firstWatermark);
+        sendTraffic("default", "", 700);
+        assertThat(getCertifiedWatermark()).isGreaterThan(firstWatermark);
+    }
+
+    /** A tick can take a part of the replies into a batch. Sums over that part would make the next round ask for other keys. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 125, 250, 375, 500, 625, 750, 875})
+    void plannerWaitsForRepliesThatAreQueuedForTheLog(int phaseMs) {
+        cluster.sites.forEach(site -> site.delayMs = 20 + 50L * cluster.sites.indexOf(site));
+        cluster.commitDelayMs = 400;
+        cluster.runFor(phaseMs);
+        sendTrafficUntilProof();
+
+        assertThat(cluster.coordinator.getStatistics().rounds()).isOne();
     }
 
     @Test
@@ -141,6 +187,29 @@ class StartTest {
         cluster.commit(Commands.putRanking("new", RankingDefinition.fromFields(withK)));
     }
 
+    /** Returns the first site's reports of new cuts with events. */
+    private List<TestCluster.Sent> listCuts() {
+        return cluster.sent.stream()
+                .filter(sent -> sent.site() == cluster.sites.get(0)
+                        && sent.message() instanceof Message.Report report
+                        && report.rankings().stream().anyMatch(part -> part.sealAgeMs() >= 0)
+                        && report.diffs().get(0).length > 4)
+                .toList();
+    }
+
+    private void sendTrafficUntilProof() {
+        for (int step = 0;
+                step < 100 && getAnswer("default").sites().stream().anyMatch(site -> site.watermark() == 0);
+                step++) {
+            sendTraffic("default", "", 100);
+        }
+        assertThat(getAnswer("default").ranking()).hasSize(K);
+    }
+
+    private long getCertifiedWatermark() {
+        return cluster.coordinator.getCertificate("default", "s0").orElseThrow().watermark();
+    }
+
     private Answer getAnswer(String name) {
         return cluster.coordinator.getRankings().get(name).answer();
     }
@@ -164,6 +233,11 @@ class StartTest {
         for (int rank = 1; rank <= KEY_COUNT; rank++) {
             site.add(keyPrefix + "/" + rank, (long)
                     (1000 / Math.sqrt(rank) * Math.exp(0.6 * popularity.nextGaussian())));
+        }
+        if (addsTiedKeys && site == cluster.sites.get(0) && cluster.getNowMs() % 500 < BATCH_INTERVAL_MS) {
+            long count = 40 * (cluster.getNowMs() - 3000);
+            site.add("a" + cluster.getNowMs(), count + 2);
+            site.add("b" + cluster.getNowMs(), count + 1);
         }
         pendingTimesMs.get(site.id).put(site.getWatermark(), cluster.getNowMs());
     }

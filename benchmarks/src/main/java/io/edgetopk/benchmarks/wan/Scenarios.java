@@ -105,6 +105,10 @@ final class Scenarios {
                         s.siteReturnSeconds = 325;
                         s.traffic.retainedCutCount = 32; // A site that is cut off seals cuts until its link times out.
                     }),
+            define("events", "short-outage", CDN, SIX, age(60), loseSites(40, 15), measure(12, 33), s -> {
+                s.siteReturnSeconds = 35;
+                s.traffic.retainedCutCount = 32;
+            }),
             define("failures", "one-replica-down", CDN_KEYS, measure(120, 60), act(60, ProtocolRun::killFollower)),
             define("failures", "leader-killed", SIX_SETTLED, failOver(run -> run.killLeader(false))),
             define("failures", "leader-paused", SIX_SETTLED, failOver(ProtocolRun::pauseLeader)),

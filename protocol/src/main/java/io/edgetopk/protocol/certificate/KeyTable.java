@@ -74,6 +74,10 @@ public final class KeyTable {
         return joins.toIntArray();
     }
 
+    public Locators getLocators() {
+        return locators;
+    }
+
     private boolean hasLocators() {
         return !locatorIds.isEmpty();
     }

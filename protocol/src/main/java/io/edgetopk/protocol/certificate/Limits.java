@@ -64,8 +64,8 @@ public record Limits(
                 borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits, locatorBits, locatorMode);
     }
 
-    public Limits withoutHeldCut() {
-        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits, locatorBits, locatorMode);
+    public Limits withHeldCut(boolean holdsCut) {
+        return new Limits(borderShare, capacity, holdsCut, dormancyThreshold, precisionBits, locatorBits, locatorMode);
     }
 
     /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */

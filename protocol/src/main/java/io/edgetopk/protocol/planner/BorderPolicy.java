@@ -38,8 +38,11 @@ final class BorderPolicy {
 
     private static final int MAX_NEW_KEYS_PER_RANK = 4;
 
-    /** After this long without a proof the sites keep their cuts, so that the resolution has a fixed goal. */
-    private static final long HOLD_DELAY_MS = 3000;
+    /** A resolution that lasts this part of a tick has lost its cut to the next. The sites then keep that one, so that it has a fixed goal. */
+    private static final double HOLD_DELAY_TICKS = 0.8;
+
+    /** After a held cut has needed too many keys, no other is held for this long. */
+    private static final long STALL_PAUSE_MS = 3000;
 
     /** The border's share changes once it is wrong by this factor, because each change costs a plan. */
     private static final double SHARE_TOLERANCE = 1.25;
@@ -58,7 +61,10 @@ final class BorderPolicy {
     private long ratioChangedAtMs;
     private double recentlyNamedKeys;
     private long namedAtMs;
-    private long provedAtMs = Long.MIN_VALUE;
+
+    /** {@link Long#MAX_VALUE} from a proof until the next resolution. */
+    private long holdAtMs = Long.MAX_VALUE;
+
     private List<PlannerInput.Counts> stalledCounts = List.of();
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
@@ -77,14 +83,14 @@ final class BorderPolicy {
         namedAtMs = nowMs;
     }
 
-    void recordProof(long nowMs) {
-        provedAtMs = nowMs;
+    void recordProof() {
+        holdAtMs = Long.MAX_VALUE;
     }
 
     /** Records that the keys which the present counts leave unproved do not fit a watch list. No cut with those counts is held. */
     void recordStall(PlannerInput input) {
         stalledCounts = input.getReachableCounts();
-        provedAtMs = input.nowMs();
+        holdAtMs = input.nowMs() + STALL_PAUSE_MS;
     }
 
     /** Returns limits with half the border, unless a site has yet to reach the border of {@code current}. */
@@ -100,8 +106,10 @@ final class BorderPolicy {
         VerificationResult result = input.reachableResult();
         List<Certificate> certificates = input.getReachableCertificates();
         long nowMs = input.nowMs();
-        if (provedAtMs == Long.MIN_VALUE || result.isProved() || input.isAtTotalLimit()) {
-            provedAtMs = nowMs;
+        if (result.isProved() || input.isAtTotalLimit()) {
+            recordProof();
+        } else if (holdAtMs == Long.MAX_VALUE) {
+            holdAtMs = nowMs + (long) (HOLD_DELAY_TICKS * input.tickMs());
         }
         int currentCapacity = Math.min(current.capacity(), input.maxSiteCapacity());
         if (input.isAtTotalLimit() && !current.equals(Limits.NONE)) {
@@ -110,7 +118,7 @@ final class BorderPolicy {
         }
         adaptRatio(input);
         // A cut that needs more keys than the sites can hold or have sent is not kept: a later one may need none.
-        boolean holdCut = nowMs - provedAtMs > HOLD_DELAY_MS
+        boolean holdCut = nowMs >= holdAtMs
                 && certificates.stream().noneMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()))
                 && !isBorderFalling(input, current)
                 && !input.getReachableCounts().equals(stalledCounts);

@@ -65,6 +65,7 @@ final class LocatorBalance {
         double nameCount = 0;
         for (int site = 0; nextHandles.length == certificates.size() && site < nextHandles.length; site++) {
             Certificate certificate = certificates.get(site);
+            usesLocators &= certificate.limits().allowsLocators(); // A site adopts the mode with its next report.
             for (int index = certificate.entries().size() - 1;
                     index >= 0 && certificate.entries().get(index).handle() >= nextHandles[site];
                     index--) {

@@ -32,13 +32,16 @@ public final class NamingPolicy {
 
     private static final int MAX_LOOKAHEAD_TICKS = 30;
 
+    /** Among small counts nearly every key is within the noise of rank k. A later candidate is marked only if it is tied or watched. */
+    private static final int MAX_MARKED_KEYS_PER_RANK = 3;
+
     /** Locators end when this part of the tracked keys needs names anyway, and start again below the second. */
     private static final double MAX_NAMED_SHARE = 0.7;
 
     private static final double RESUMED_NAMED_SHARE = 0.5;
 
     /** Below this k-th count, any new key may be ranked, and no name wins a tie against a locator. They start again at twice that. */
-    private static final long MIN_KTH_COUNT = 3;
+    private static final long MIN_KTH_COUNT = 2;
 
     /** A key can have both entries at one site. So locators end at this part of the capacity, and start again below half of it. */
     private static final double MAX_CAPACITY_SHARE = 0.5;
@@ -141,7 +144,7 @@ public final class NamingPolicy {
         VerificationResult result = input.reachableResult();
         if (result.candidates().isEmpty()) {
             return true;
-        } else if (result.getKthEstimate() < MIN_KTH_COUNT * (wereAllowed ? 1 : 2)) {
+        } else if (isKthCountTooSmall(result, wereAllowed)) {
             return false;
         }
         long namedCount = result.candidates().stream()
@@ -150,9 +153,13 @@ public final class NamingPolicy {
         return namedCount <= (wereAllowed ? MAX_NAMED_SHARE : RESUMED_NAMED_SHARE) * result.trackedKeyCount();
     }
 
+    static boolean isKthCountTooSmall(VerificationResult result, boolean wereAllowed) {
+        return result.getKthEstimate() < MIN_KTH_COUNT * (wereAllowed ? 1 : 2);
+    }
+
     /**
      * Returns the locators that may be ranked within {@code ticks}, the largest first. One that is unproved only by the borders
-     * usually drops out once it is watched, so it is marked only if it does not.
+     * often drops out once it is watched, but would otherwise need a second round.
      */
     private Set<Key> findLocatorsToName(PlannerInput input, Map<Key, Trend> trends, int ticks) {
         Set<Key> locators = new LinkedHashSet<>();
@@ -169,11 +176,16 @@ public final class NamingPolicy {
                             .skip(result.k() - 1L)
                             .findFirst()
                             .orElse(0.0);
-            for (Bounds bounds : candidates) {
+            for (int index = 0; index < candidates.size(); index++) {
+                Bounds bounds = candidates.get(index);
                 Key key = bounds.key();
+                if (index >= MAX_MARKED_KEYS_PER_RANK * result.k()
+                        && bounds.estimate() < result.getKthEstimate()
+                        && !completed.watchList().containsKey(key)) {
+                    continue;
+                }
                 if (key.isLocator()
-                        && ((result.unprovedKeys().contains(key)
-                                        && completed.watchList().containsKey(key))
+                        && (result.unprovedKeys().contains(key)
                                 || projection.estimateCount(bounds) + projection.estimateMargin(bounds) >= minCount)) {
                     locators.add(key);
                 }

@@ -232,8 +232,8 @@ public final class Planner {
     }
 
     /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */
-    public void recordProof(long nowMs) {
-        borderPolicy.recordProof(nowMs);
+    public void recordProof() {
+        borderPolicy.recordProof();
     }
 
     /** An exact sum of weights takes 30 bits or more, and the order needs only enough to tell neighbors apart. */
@@ -287,7 +287,7 @@ public final class Planner {
     private void releaseCutIfStalled(PlannerInput input, boolean isStalled) {
         if (isStalled && targets.limits().holdCut() && !input.reachableResult().isProved()) {
             borderPolicy.recordStall(input);
-            targets = new Targets(targets.limits().withoutHeldCut(), targets.watchList(), targets.dormantRules());
+            targets = new Targets(targets.limits().withHeldCut(false), targets.watchList(), targets.dormantRules());
         }
     }
 

@@ -12,6 +12,9 @@ import java.util.function.LongSupplier;
  * proof needs a round, for which a cut a whole tick later leaves no time, and a cut of a few milliseconds names the wrong
  * keys. So the first cut is {@link #FIRST_CUT_DELAY_MS} after the start, whatever the phase of the ticks.
  *
+ * <p>The leader's limits can hold a cut until its proof. A cut that has become due meanwhile is sealed as soon as they release it,
+ * in the phase {@code REALIGNING}. So a slow leader gets one cut at a time.
+ *
  * <table>
  *   <caption>Phases</caption>
  *   <tr><th>phase<th>a tick<th>at its deadline
@@ -49,10 +52,13 @@ final class CutSchedule {
     static final long FIRST_CUT_DELAY_MS = 350;
     /** A report and a round at 300 ms, with their commits. */
     private static final long MIN_INTERVAL_MS = 850;
-    /** The same for the first cuts after a round, whose reports have many new keys. Only a shorter interval reaches the ticks' phase. */
+    /** The same for the first cuts after a start's round or a release, whose reports have many new keys. Only a shorter interval reaches the ticks' phase. */
     private static final long MIN_FIRST_INTERVAL_MS = 1050;
 
     private static final int FIRST_INTERVAL_COUNT = 2;
+
+    /** A first cut that omits keys waits this long for its plan. Its site is stale by then. */
+    private static final long MAX_PLAN_WAIT_MS = 3000;
 
     private static final long POLL_INTERVAL_MS = 50;
     /** A period's last cut is this long before its end. A tick that is up to twice as early serves as that cut. */
@@ -70,6 +76,9 @@ final class CutSchedule {
 
     private boolean isNewPeriod;
     private boolean hasSkippedTick;
+    private boolean isStartCutDue;
+    private boolean isCutOverdue;
+    private boolean hasLimits;
     private boolean hasRound;
     private int deferredCutCount;
     private long sealedAtMs;
@@ -128,7 +137,9 @@ final class CutSchedule {
                 return DueCut.EXTRA;
             }
             case BEFORE_FIRST_CUT -> {
+                isStartCutDue = true;
                 hasSkippedTick = false;
+                hasLimits = false;
                 hasRound = false;
                 deferredCutCount = 0;
                 setPhase(Phase.AWAITING_PLAN, nowMs + tickMs);
@@ -138,7 +149,8 @@ final class CutSchedule {
                 isNewPeriod = false;
                 setPhase(hasRound ? Phase.REALIGNING : Phase.REGULAR, Long.MAX_VALUE);
                 // A second cut of the same records would make the site seem idle.
-                return hasSkippedTick || (hasRound && hasLogGrown()) ? DueCut.DEFERRED : DueCut.NONE;
+                isStartCutDue = hasSkippedTick || (hasRound && hasLogGrown());
+                return isStartCutDue ? DueCut.DEFERRED : DueCut.NONE;
             }
             case REALIGNING -> {
                 deadlineMs = Long.MAX_VALUE;
@@ -157,6 +169,8 @@ final class CutSchedule {
         sealedProgress = coverage.progress();
         sealedWatermark = coverage.watermark();
         sealedAtMs = nowMs;
+        isCutOverdue = false;
+        isStartCutDue = false;
         if (phase == Phase.REGULAR || (phase == Phase.AWAITING_PLAN && coverage.total() == 0)) {
             boolean hasRecords = coverage.watermark() >= coverage.first();
             isNewPeriod = false;
@@ -166,9 +180,33 @@ final class CutSchedule {
         }
     }
 
+    /**
+     * Call if a certificate without a planned border omits keys. A second such cut would prove nothing either, and its new keys would
+     * fill the link and the leader just when the plan is late.
+     */
+    void handleUnplannedBacklog() {
+        if (phase == Phase.AWAITING_PLAN && !hasLimits) {
+            deadlineMs = sealedAtMs + MAX_PLAN_WAIT_MS;
+        }
+    }
+
+    /** Returns true if the due cut is a start's first, or answers its first plan. Limits hold neither of those. */
+    boolean isStarting() {
+        return isStartCutDue;
+    }
+
+    /** Call if a cut was due, and the site's limits hold the last one. */
+    void handleHeld() {
+        isCutOverdue = true;
+    }
+
     /** Call when a plan with new limits has arrived. */
-    void handleLimits(boolean isUrgent, long nowMs) {
-        if (phase == Phase.AWAITING_PLAN) {
+    void handleLimits(boolean holdsCut, boolean isUrgent, long nowMs) {
+        if (isCutOverdue && !holdsCut && (phase == Phase.REGULAR || phase == Phase.REALIGNING)) {
+            deferredCutCount = 0;
+            setPhase(Phase.REALIGNING, nowMs);
+        } else if (phase == Phase.AWAITING_PLAN) {
+            hasLimits = true;
             hasRound = isUrgent;
             deadlineMs = nowMs;
         }

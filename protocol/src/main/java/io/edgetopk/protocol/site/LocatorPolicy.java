@@ -10,6 +10,7 @@ import io.edgetopk.protocol.certificate.LocatorMode;
 import io.edgetopk.protocol.site.Cut.LargestKeys;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Decides which keys a site states by locator, and which of those it names without a request. A locator saves the name of a key
@@ -33,7 +34,7 @@ final class LocatorPolicy {
     /** A count of fewer events is noise, and shows neither a rise nor a long life. */
     private static final int MIN_EVENT_COUNT = 8;
 
-    /** Before compression. The names that can wait then leave a tick's report within one datagram. */
+    /** Before compression. The names that no rule requests then leave a tick's report within one datagram. */
     private static final long MAX_UNREQUESTED_BYTES = 1200;
 
     private final long secret;
@@ -47,6 +48,9 @@ final class LocatorPolicy {
     private boolean isNewCut;
     private long minNamedCount;
     private boolean namesRisingKeys;
+
+    /** Where many keys rise at once, as single downloads do in a young ranking by bytes, few of them are ranked. */
+    private long remainingNameBytes;
 
     LocatorPolicy(long secret) {
         this.secret = secret;
@@ -64,6 +68,7 @@ final class LocatorPolicy {
         isNewCut = sealsNewCut;
         namesRisingKeys = keepsLocators() && sealsNewCut && !areWatchedKeysRegional();
         minNamedCount = namesRisingKeys ? minRisingCount : Long.MAX_VALUE;
+        remainingNameBytes = MAX_UNREQUESTED_BYTES;
         if (sealsNewCut) {
             nextHandles.addLast(draft.nextHandle());
             if (nextHandles.size() > LONG_LIFE_TICKS) {
@@ -72,13 +77,24 @@ final class LocatorPolicy {
         }
     }
 
-    /** Without entries there is no history, so the order decides. Names alone need no round if they all fit, or if a tie reaches from rank k beyond them. */
+    /**
+     * Without entries there is no history, so the order decides. Names need no round if there are at most k keys, or if all are tied. Otherwise the largest
+     * counts are likely to be ranked, whereas the largest sums of weights are mostly single events.
+     */
     void observeLargestKeys(LargestKeys largest) {
-        if (draft.entries().isEmpty() && !largest.keys().isEmpty()) {
-            long kthCount = largest.keys()
-                    .get(largest.keys().size() / FIRST_KEYS_PER_NAME)
-                    .count();
-            minNamedCount = largest.maxOmittedCount() == 0 || largest.maxOmittedCount() == kthCount ? 0 : kthCount + 1;
+        if (!draft.entries().isEmpty()) {
+            return;
+        }
+        List<KeyCount> keys = largest.keys();
+        remainingNameBytes = Long.MAX_VALUE;
+        boolean areFew =
+                keys.size() <= draft.limits().capacity() / FIRST_KEYS_PER_NAME && largest.maxOmittedCount() == 0;
+        if (keys.isEmpty() || areFew || keys.get(0).count() == largest.maxOmittedCount()) {
+            minNamedCount = 0;
+        } else if (draft.coverage().weighted()) {
+            minNamedCount = Long.MAX_VALUE;
+        } else {
+            minNamedCount = keys.get(keys.size() / FIRST_KEYS_PER_NAME).count() + 1;
         }
     }
 
@@ -104,17 +120,22 @@ final class LocatorPolicy {
                 && !isIdle();
     }
 
-    /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. */
+    /** Returns true if {@code name}, which has passed the border, should get an entry by its locator. Call once for each such key, the largest first. */
     boolean prefersLocator(KeyCount name) {
         return draft.limits().allowsLocators()
                 && keepsLocators()
-                && name.count() < minNamedCount
-                && getFunction().shortensName(name.key());
+                && getFunction().shortensName(name.key())
+                && !(name.count() >= minNamedCount && tryReserveName(name));
+    }
+
+    private boolean tryReserveName(KeyCount name) {
+        remainingNameBytes -= name.key().getLength();
+        return remainingNameBytes >= 0;
     }
 
     /** Returns true if {@code name}, the largest under the locator of {@code entry}, may be ranked before a plan could request it. */
     boolean needsNameNow(Entry entry, KeyCount name) {
-        return namesRisingKeys && entry.isReported() && isRising(entry, name.count());
+        return namesRisingKeys && entry.isReported() && isRising(entry, name.count()) && tryReserveName(name);
     }
 
     /** Returns true if much of {@code count}, that of the largest name under the locator of {@code entry}, is recent. */

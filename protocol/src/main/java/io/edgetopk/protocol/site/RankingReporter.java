@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.PlanCodec;
@@ -111,10 +112,16 @@ final class RankingReporter {
         isPendingCutExtra = isExtra;
     }
 
+    boolean holdsCut() {
+        return cut != null
+                && !cuts.isStarting()
+                && CertificateBuilder.holdsCut(stream.certificates.getLatest(), pendingPlans);
+    }
+
     /** Returns true if the plan is urgent. */
     boolean handlePlan(Payload encodedPlan, long nowMs) {
         boolean isUrgent = PlanCodec.isUrgent(encodedPlan);
-        PlanCodec.readLimits(encodedPlan).ifPresent(unused -> cuts.handleLimits(isUrgent, nowMs));
+        PlanCodec.readLimits(encodedPlan).ifPresent(limits -> cuts.handleLimits(limits.holdCut(), isUrgent, nowMs));
         pendingPlans.add(encodedPlan);
         hasPlan = true;
         hasUrgentPlan |= isUrgent;
@@ -179,8 +186,7 @@ final class RankingReporter {
         }
         Tick tick = pendingTick;
         List<Payload> plans = List.copyOf(pendingPlans);
-        boolean sealsCut =
-                tick != null && (cut == null || !CertificateBuilder.holdsCut(stream.certificates.getLatest(), plans));
+        boolean sealsCut = tick != null && !holdsCut();
         double deferrableBytes =
                 sealsCut && !hasUrgentPlan && !hasWaitingKeys ? routineBytes : scheduler.getPartBytes();
         KeyBudget budget = new KeyBudget(
@@ -192,6 +198,9 @@ final class RankingReporter {
                         : Integer.MAX_VALUE);
         CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
         isCutExtra = sealsCut && isPendingCutExtra;
+        if (tick != null && !sealsCut) {
+            cuts.handleHeld();
+        }
         pendingTick = null;
         pendingPlans.clear();
         hasUrgentPlan = false;
@@ -259,6 +268,10 @@ final class RankingReporter {
         }
         stream.certificates.appendReport(ranking.id(), request.plans(), result);
         hasWaitingKeys = result.hasWaitingKeys();
+        Certificate certificate = result.certificate().certificate();
+        if (certificate.limits().borderShare() == 0 && certificate.backlog().raisedBorder() > 0) {
+            cuts.handleUnplannedBacklog();
+        }
         hasUnsentPart = true;
         builtAtMs = nowMs;
         Cut source = Objects.requireNonNull(cut);

@@ -245,7 +245,9 @@ final class Reporter {
     /** A cut between two ticks needs a tick of its own for its time, unless one is just being reported. */
     private void requestDueCut(RankingReporter ranking, long nowMs) {
         CutSchedule.DueCut due = ranking.cuts.takeDueCut(clock.getTickMs(), nowMs);
-        if (due != CutSchedule.DueCut.NONE) {
+        if (due != CutSchedule.DueCut.NONE && ranking.holdsCut()) {
+            ranking.cuts.handleHeld();
+        } else if (due != CutSchedule.DueCut.NONE) {
             if (!isTickUnsent) {
                 announceTick(clock.createImmediateTick(nowMs), /* isScheduled= */ false, nowMs);
             }

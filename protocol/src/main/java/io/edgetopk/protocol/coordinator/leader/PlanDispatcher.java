@@ -119,9 +119,11 @@ final class PlanDispatcher {
     /** Returns by when a ranking's part of a report should be verified. */
     long handleReport(Session session, int rankingId, boolean isCurrentTick, boolean isExtraCut, long nowMs) {
         RankingLeader ranking = getRanking(rankingId);
-        boolean isReply = !session.getPlanStream(rankingId).hasUnansweredUrgentPlan();
-        long dueMs = ranking.handleReport(session.getSiteId(), isReply, isCurrentTick, schedule, nowMs);
-        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), schedule, nowMs) : dueMs;
+        PlanStream stream = session.getPlanStream(rankingId);
+        long number = stream.countReport();
+        long dueMs = ranking.handleReport(
+                session.getSiteId(), number, !stream.hasUnansweredUrgentPlan(), isCurrentTick, schedule, nowMs);
+        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), number, schedule, nowMs) : dueMs;
     }
 
     private RankingLeader getRanking(int rankingId) {
@@ -148,7 +150,7 @@ final class PlanDispatcher {
             }
             sendDuePlans(session, nowMs, output);
         }
-        started.forEach(ranking -> startRound(ranking, sessions, nowMs));
+        started.forEach(ranking -> startRound(ranking, sessions, /* isResolution= */ false, nowMs));
     }
 
     void endSession(Session session) {
@@ -169,6 +171,12 @@ final class PlanDispatcher {
                     RankingState ranking = registry.find(next.rankingId());
                     if (session != null && ranking != null) {
                         session.handleCommitted(ranking);
+                        if (session.hasRanking(ranking.id)) {
+                            getRanking(ranking.id)
+                                    .handleCommitted(
+                                            certify.siteId(),
+                                            session.getPlanStream(ranking.id).countCommittedReport());
+                        }
                     }
                 }
             } else {
@@ -182,7 +190,7 @@ final class PlanDispatcher {
                             && (ranking.hasIncompletePlans || !ranking.planner.canIgnoreReports(nowMs)))) {
                 ranking.markChanged();
             }
-            ranking.planner.handleCommitted(nowMs);
+            ranking.planner.handleCommitted();
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
             if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
@@ -393,18 +401,19 @@ final class PlanDispatcher {
         if (!receivers.isEmpty() && run.decision.isUrgent()) {
             receivers.forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            startRound(run.ranking, receivers, nowMs);
+            startRound(run.ranking, receivers, /* isResolution= */ true, nowMs);
         } else if (!receivers.isEmpty()) {
             planCount++;
         }
     }
 
-    private void startRound(RankingLeader ranking, Collection<Session> sessions, long startMs) {
+    private void startRound(RankingLeader ranking, Collection<Session> sessions, boolean isResolution, long startMs) {
         ranking.startRound(
                 sessions.stream()
                         .filter(session -> canReport(ranking, session))
                         .map(Session::getSiteId)
                         .toList(),
+                isResolution,
                 startMs + schedule.getReportTimeoutMs());
     }
 

@@ -15,11 +15,14 @@ import io.edgetopk.protocol.message.Message.CountQuery;
 import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Turns the plans of one session into frames, in the lanes that its {@link LinkScheduler} chooses. */
 final class PlanSender {
-    private record Part(int rankingIndex, int rankingId, Payload plan, int byteCount) {}
+    /** A plan {@code isAwaited} if it starts a round or releases a held cut. */
+    private record Part(int rankingIndex, int rankingId, Payload plan, int byteCount, boolean isAwaited) {}
 
     /** Count queries take at most this share of the link, in bursts of this share of a second. */
     private static final double QUERY_SHARE = 0.25;
@@ -28,6 +31,9 @@ final class PlanSender {
     private final long sessionNumber;
     private final KeyNames names;
     private final LinkScheduler<Part> scheduler;
+
+    /** The indexes of the rankings whose latest limits hold the cut. */
+    private final Set<Integer> holdingIndexes = new HashSet<>();
 
     /** When the queries that were sent would have ended at their share of the link. */
     private double queriesEndMs = Double.NEGATIVE_INFINITY;
@@ -41,14 +47,23 @@ final class PlanSender {
 
     /** No live answer waits for the keys of a ranking that {@code isInternal}, so they never take the routine lane. */
     void addPlan(int rankingIndex, int rankingId, boolean isInternal, Payload plan) {
+        boolean wasHeld = holdingIndexes.contains(rankingIndex);
+        PlanCodec.readLimits(plan).ifPresent(limits -> {
+            if (limits.holdCut()) {
+                holdingIndexes.add(rankingIndex);
+            } else {
+                holdingIndexes.remove(rankingIndex);
+            }
+        });
         Part part = new Part(
                 rankingIndex,
                 rankingId,
                 plan,
-                plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
+                plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()),
+                PlanCodec.isUrgent(plan) || (wasHeld && !holdingIndexes.contains(rankingIndex)));
         scheduler.addPart(
                 rankingIndex,
-                PlanCodec.isUrgent(plan) ? 0 : 1,
+                part.isAwaited() ? 0 : 1,
                 part,
                 part.byteCount(),
                 isInternal && !plan.keys().isEmpty());
@@ -97,7 +112,7 @@ final class PlanSender {
     }
 
     private void sendRoutineFrame(List<Part> parts, long nowMs, Output output) {
-        boolean isUrgent = parts.stream().anyMatch(part -> PlanCodec.isUrgent(part.plan()));
+        boolean isUrgent = parts.stream().anyMatch(Part::isAwaited);
         Delivery delivery = isUrgent ? Delivery.URGENT : Delivery.ROUTINE;
         int byteCount = link.send(createUpdate(parts, Lane.ROUTINE, nowMs), delivery, output);
         scheduler.recordRoutineFrame(Fragments.estimateLinkBytes(byteCount, delivery), nowMs);

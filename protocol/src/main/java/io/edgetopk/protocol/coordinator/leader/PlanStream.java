@@ -37,6 +37,8 @@ final class PlanStream {
     private Supplier<Certificate> committed;
 
     private long committedPlanEpoch;
+    private long reportCount;
+    private long committedReportCount;
     private boolean planIncomplete;
 
     /** The inputs of the last comparison that found nothing to send. A resolution repeats it after every commit. */
@@ -58,6 +60,17 @@ final class PlanStream {
     /** Returns true if the site has yet to be sent a part of the latest targets. */
     boolean isIncomplete() {
         return planIncomplete;
+    }
+
+    /** Counts a report that has arrived, and returns its number. */
+    long countReport() {
+        return ++reportCount;
+    }
+
+    /** Counts a report that has been committed, and returns its number. Those that a new leader recovers have none of their own. */
+    long countCommittedReport() {
+        committedReportCount = Math.min(reportCount, committedReportCount + 1);
+        return committedReportCount;
     }
 
     boolean hasUnansweredUrgentPlan() {

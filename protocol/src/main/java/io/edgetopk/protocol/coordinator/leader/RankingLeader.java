@@ -3,23 +3,22 @@ package io.edgetopk.protocol.coordinator.leader;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * The leader's timing of one ranking: which sites' reports it waits for, and when its planner runs. Reports are proposed
  * as soon as every awaited site has sent one, or at a deadline, so that a slow site delays no other.
  *
- * <p>A round ends when all its replies are committed, or after its deadline once a quorum has replied. Sums over fewer
+ * <p>A round ends with its proof, when all its replies are committed, or after its deadline once a quorum has replied. Sums over fewer
  * replies would make the planner name keys that are large only at the first sites.
  */
 final class RankingLeader {
     /** The quorum of a round is all but its sites divided by this. At 1% loss, about as many bulk replies need a retransmission. */
     private static final int MISSING_REPLY_DIVISOR = 10;
-    /** The planner waits this long for the log to take the reports of an extra cut, as their verification does. */
-    private static final long MAX_EXTRA_CUT_QUEUE_MS = 1500;
-
     /**
      * A planner's run takes time for each certificate, and an unproved ranking could have one after every batch. So in a large
      * cluster it pauses this long for each {@link #CERTIFICATES_PER_PAUSE} of all rankings, but for less than a tick.
@@ -45,12 +44,20 @@ final class RankingLeader {
     /** The sites whose report of the latest extra cut has not arrived. */
     private final Set<String> extraCutSites = new HashSet<>();
 
+    /**
+     * By site, the number of the reply or the extra cut's report that has arrived in time, and waits for the log. The planner waits
+     * for no later report, since a busy leader always has some.
+     */
+    private final Map<String, Long> uncommittedReports = new HashMap<>();
+
+    private int extraCutCount;
     private int maxMissingExtraCuts;
     private long extraCutDeadlineMs = Long.MIN_VALUE;
     /** True from the first report of an extra cut until the planner has run. */
     private boolean isCollectingExtraCuts;
 
     private long earliestRunMs = Long.MIN_VALUE;
+    private boolean endsWithProof;
     private int maxMissingReplies;
     private long awaitDeadlineMs = Long.MIN_VALUE;
     private long roundDeadlineMs = Long.MIN_VALUE;
@@ -72,14 +79,22 @@ final class RankingLeader {
     void stopAwaiting(String siteId) {
         awaitedSites.remove(siteId);
         roundSites.remove(siteId);
+        uncommittedReports.remove(siteId);
     }
 
-    void startRound(List<String> siteIds, long deadlineMs) {
+    void handleCommitted(String siteId, long reportNumber) {
+        uncommittedReports.remove(siteId, reportNumber);
+    }
+
+    /** {@code isResolution} is false for first reports, of which a part can prove an order by itself. */
+    void startRound(List<String> siteIds, boolean isResolution, long deadlineMs) {
         roundSites.clear();
         extendRound(siteIds, deadlineMs);
+        endsWithProof = isResolution;
     }
 
     void extendRound(List<String> siteIds, long deadlineMs) {
+        endsWithProof = false;
         roundSites.addAll(siteIds);
         maxMissingReplies = roundSites.size() / MISSING_REPLY_DIVISOR;
         roundDeadlineMs = deadlineMs;
@@ -90,8 +105,18 @@ final class RankingLeader {
      *
      * @param isReply true if the report answers all urgent plans
      */
-    long handleReport(String siteId, boolean isReply, boolean isCurrentTick, TickSchedule schedule, long nowMs) {
+    long handleReport(
+            String siteId,
+            long reportNumber,
+            boolean isReply,
+            boolean isCurrentTick,
+            TickSchedule schedule,
+            long nowMs) {
+        boolean isInTime = !hasQuorum() || nowMs < roundDeadlineMs;
         boolean isInRound = isReply && roundSites.remove(siteId);
+        if (isInRound && isInTime) {
+            uncommittedReports.put(siteId, reportNumber);
+        }
         boolean endsTick = isReply && isCurrentTick && awaitedSites.remove(siteId) && awaitedSites.isEmpty();
         if (endsTick || (isInRound && roundSites.isEmpty())) {
             return nowMs;
@@ -107,8 +132,16 @@ final class RankingLeader {
      * Returns by when the report of a cut between two ticks should be verified. The first such report makes the ranking wait for a
      * quorum of the other sites, but only until a deadline, because a site without events seals no such cut.
      */
-    long handleExtraCut(String siteId, TickSchedule schedule, long nowMs) {
-        if (!extraCutSites.remove(siteId)) {
+    long handleExtraCut(String siteId, long reportNumber, TickSchedule schedule, long nowMs) {
+        boolean isInTime = awaitsExtraCuts(nowMs);
+        boolean awaitsPlanner = isCollectingExtraCuts && hasChanged;
+        // A collection that has ended with the cuts of a few sites alone must not absorb the next cut of the others.
+        boolean isAbandoned = !isCollectingExtraCuts && extraCutCount <= maxMissingExtraCuts;
+        boolean isCollected = !isAbandoned && extraCutSites.remove(siteId);
+        extraCutCount++;
+        if (!isCollected && !awaitsPlanner) {
+            isInTime = true;
+            extraCutCount = 1;
             // The first records of a site that joins a running ranking are no start at the others.
             boolean isFirst = !hasRecords(state.getSite(siteId));
             extraCutSites.clear();
@@ -119,6 +152,9 @@ final class RankingLeader {
             extraCutSites.remove(siteId);
             extraCutDeadlineMs = nowMs + schedule.getReportTimeoutMs();
             isCollectingExtraCuts = true;
+        }
+        if (isInTime) {
+            uncommittedReports.put(siteId, reportNumber);
         }
         if (awaitsExtraCuts(nowMs)) {
             return extraCutDeadlineMs;
@@ -137,14 +173,17 @@ final class RankingLeader {
 
     /** Returns true if the planner should run after this commit. The catalog has {@code rankingCount} entries. */
     boolean takePlannerRun(Batcher batcher, int rankingCount, long nowMs) {
+        if (endsWithProof && planner.isRoundComplete()) {
+            startRound(List.of(), /* isResolution= */ false, Long.MIN_VALUE);
+            uncommittedReports.clear();
+            extraCutDeadlineMs = Long.MIN_VALUE;
+        }
         if (awaitsExtraCuts(nowMs)) {
             batcher.verifyBy(state.id, extraCutDeadlineMs);
             return false;
         }
         boolean isRoundOpen = !hasQuorum()
-                || (isCollectingExtraCuts
-                        && nowMs - MAX_EXTRA_CUT_QUEUE_MS < extraCutDeadlineMs
-                        && batcher.hasQueuedReports(state.id))
+                || !uncommittedReports.isEmpty()
                 || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
         if (!isDue) {

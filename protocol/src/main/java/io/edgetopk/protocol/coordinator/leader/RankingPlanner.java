@@ -140,9 +140,9 @@ final class RankingPlanner {
     }
 
     /** Call after every commit. The ranking can be proved in each tick while a round waits for one site's reply. */
-    void handleCommitted(long nowMs) {
+    void handleCommitted() {
         if (ranking.getReachableScope().result().isProved()) {
-            planner.recordProof(nowMs);
+            planner.recordProof();
         }
     }
 
@@ -154,6 +154,14 @@ final class RankingPlanner {
     /** Returns true if this leader has not planned yet, and the rules of its predecessor prove the order. */
     boolean canKeepInheritedRules() {
         return !hasTargets && isProved() && ranking.getReachableScope().result().getKthEstimate() > 0;
+    }
+
+    /** Returns true if no further reply to a round is of use. A lost site's block is no reason to hold the cuts. */
+    boolean isRoundComplete() {
+        return isProved()
+                || (getTargets().limits().holdCut()
+                        && !ranking.needsVerification()
+                        && ranking.getReachableScope().result().isProved());
     }
 
     private boolean isProved() {
