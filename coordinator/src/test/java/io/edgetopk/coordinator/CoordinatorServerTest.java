@@ -142,7 +142,7 @@ class CoordinatorServerTest {
                             .contains("bad_request", field));
             assertError(cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/Second", "{}"), 400, "bad_request");
             assertError(
-                    cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/video", "{\"where\": \"path$=.mp4\"}"),
+                    cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/video", "{\"where\": \"path~=.mp4\"}"),
                     400,
                     "field named");
 
