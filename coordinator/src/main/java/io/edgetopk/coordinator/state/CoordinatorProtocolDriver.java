@@ -135,12 +135,20 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
+        long queuedAtMs = MonotonicClock.getNowMs();
         return callAndWait(() -> {
+            long startMs = MonotonicClock.getNowMs();
             var stamp = new Stamp(term, monotonicMs, epochMs);
-            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), MonotonicClock.getNowMs());
+            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), queuedAtMs);
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);
+            LOG.debug(
+                    "Applied index={} of {} bytes in {} ms, after {} ms in the queue",
+                    logIndex,
+                    command.length,
+                    MonotonicClock.getNowMs() - startMs,
+                    startMs - queuedAtMs);
             return protocol.getLastCommandError();
         });
     }

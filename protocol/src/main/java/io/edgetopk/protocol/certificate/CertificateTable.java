@@ -2,11 +2,14 @@ package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,41 @@ import org.jspecify.annotations.Nullable;
 final class CertificateTable {
     /** Subtraction would save time up to half of the sites, but needs their replaced certificates in memory. */
     private static final int MAX_SUBTRACTED_SITES_DIVISOR = 4;
+
+    /** A shard takes at least this many entries, and this many for each key, so that adding up its sums costs little. */
+    private static final int MIN_SHARD_ENTRIES = 1 << 16;
+
+    private static final int MIN_SHARD_ENTRIES_PER_KEY = 8;
+    private static final int MAX_SHARD_COUNT = 8;
+
+    /** Updates the sums of some of the changed sites, on any thread. The first shard has the table's own sums, and any other their changes. */
+    private final class Shard {
+        final EntrySums reachable = new EntrySums(keys);
+        final EntrySums unreachable = new EntrySums(keys);
+        private int[] entryIndexes = IntArrays.EMPTY_ARRAY;
+
+        void updateSums(Site site) {
+            site.isChanged = false;
+            if (site.summedIn != null) {
+                selectSums(site.summedIn).addEntries(site.summed, site.summedJoins, -1);
+                releaseSummed(site);
+            }
+            if (site.summed.keyIds() != site.current.keyIds()) {
+                entryIndexes = IntArrays.grow(entryIndexes, keys.getIdLimit(), 0);
+                site.summedJoins = keys.findJoins(site.current.keyIds(), entryIndexes);
+            }
+            site.summed = site.current;
+            site.summedIn = site.selectedSums;
+            if (site.summedIn != null) {
+                site.summed.certificate().retainEntries();
+                selectSums(site.summedIn).addEntries(site.summed, site.summedJoins, 1);
+            }
+        }
+
+        private EntrySums selectSums(EntrySums tableSums) {
+            return tableSums == reachableSums ? reachable : unreachable;
+        }
+    }
 
     /** One site's certificate, and what the sums have of it. */
     static final class Site {
@@ -39,6 +77,7 @@ final class CertificateTable {
         /** Copied from the certificate, so that a verification reads one object for each site. */
         long border;
 
+        int entryCount;
         long dormantExcess;
         boolean isStopped;
 
@@ -53,6 +92,7 @@ final class CertificateTable {
         private void setCertificate(Certificate certificate, KeyTable keys) {
             Backlog backlog = certificate.backlog();
             current = current.replaceWith(certificate, keys);
+            entryCount = current.keyIds().length;
             border = certificate.getBorder();
             dormantExcess = backlog.dormantExcess();
             isStopped = certificate.coverage().stopped();
@@ -65,6 +105,7 @@ final class CertificateTable {
     private final EntrySums unreachableSums;
     private final Map<String, Site> sites = new HashMap<>();
     private final List<Site> changedSites = new ArrayList<>();
+    private final List<Shard> shards = new ArrayList<>();
 
     /** The selected sites, with the reachable ones first. */
     private List<Site> selectedSites = List.of();
@@ -75,8 +116,9 @@ final class CertificateTable {
 
     CertificateTable(Locators locators) {
         keys = new KeyTable(locators);
-        reachableSums = new EntrySums(keys);
-        unreachableSums = new EntrySums(keys);
+        shards.add(new Shard());
+        reachableSums = shards.get(0).reachable;
+        unreachableSums = shards.get(0).unreachable;
     }
 
     /** Returns the empty certificate for an unknown site. */
@@ -118,13 +160,44 @@ final class CertificateTable {
         }
     }
 
-    /** Returns the sums over the selected sites. They are valid until the next change. */
-    EntrySums computeSums(boolean includesUnreachable) {
+    /** See {@link Verifier#updateSums}. */
+    void updateSums(Consumer<List<Runnable>> runner) {
+        long entryCount = 0;
         for (Site site : changedSites) {
-            updateSums(site);
+            entryCount += site.entryCount;
+        }
+        long shardEntryCount = Math.max(MIN_SHARD_ENTRIES, (long) MIN_SHARD_ENTRIES_PER_KEY * keys.getIdLimit());
+        updateSums((int) Math.max(1, Math.min(MAX_SHARD_COUNT, entryCount / shardEntryCount)), runner);
+    }
+
+    private void updateSums(int shardCount, Consumer<List<Runnable>> runner) {
+        while (shards.size() < shardCount) {
+            shards.add(new Shard());
+        }
+        int siteCount = changedSites.size();
+        runner.accept(IntStream.range(0, shardCount)
+                .<Runnable>mapToObj(index -> () -> changedSites
+                        .subList(siteCount * index / shardCount, siteCount * (index + 1) / shardCount)
+                        .forEach(shards.get(index)::updateSums))
+                .toList());
+        for (Shard shard : shards.subList(1, shardCount)) {
+            reachableSums.addSums(shard.reachable);
+            unreachableSums.addSums(shard.unreachable);
+            shard.reachable.clear();
+            shard.unreachable.clear();
+        }
+        for (Site site : changedSites) {
+            if (site.summedIn == null && site.current.certificate().equals(Certificate.EMPTY)) {
+                sites.remove(site.id);
+            }
         }
         changedSites.clear();
         areReachableSumsDiscarded = false;
+    }
+
+    /** Returns the sums over the selected sites. They are valid until the next change. */
+    EntrySums computeSums(boolean includesUnreachable) {
+        updateSums(1, tasks -> tasks.forEach(Runnable::run));
         reachableSums.coverAllIds();
         unreachableSums.coverAllIds();
         return includesUnreachable && reachableCount < selectedSites.size()
@@ -157,25 +230,6 @@ final class CertificateTable {
                     markChanged(other);
                 }
             }
-        }
-    }
-
-    private void updateSums(Site site) {
-        site.isChanged = false;
-        if (site.summedIn != null) {
-            site.summedIn.addEntries(site.summed, site.summedJoins, -1);
-            releaseSummed(site);
-        }
-        if (site.summed.keyIds() != site.current.keyIds()) {
-            site.summedJoins = keys.findJoins(site.current.keyIds());
-        }
-        site.summed = site.current;
-        site.summedIn = site.selectedSums;
-        if (site.summedIn != null) {
-            site.summed.certificate().retainEntries();
-            site.summedIn.addEntries(site.summed, site.summedJoins, 1);
-        } else if (site.current.certificate().equals(Certificate.EMPTY)) {
-            sites.remove(site.id);
         }
     }
 

@@ -136,6 +136,11 @@ final class EntryList extends AbstractList<Entry> implements RandomAccess {
         return keys[index];
     }
 
+    /** Replaces the key at {@code index} by {@code equalKey}, so that the certificates of all sites share one instance. */
+    void shareKey(int index, Key equalKey) {
+        keys[index] = equalKey;
+    }
+
     /** Returns true if both lists derive from one without a change of keys. */
     boolean sharesKeysWith(EntryList other) {
         return keys == other.keys;

@@ -3,7 +3,6 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Each key's sums over the entries of a set of certificates, by {@link KeyTable} id. They are exact integers, so
@@ -56,7 +55,7 @@ final class EntrySums {
     }
 
     long getLower(int id) {
-        return hasEntries(id) && !keys.getKey(id).isLocator() ? getField(id, LOWER) : 0;
+        return hasEntries(id) && !keys.isLocator(id) ? getField(id, LOWER) : 0;
     }
 
     /** Returns the key's upper bound less the borders of all sites. */
@@ -105,16 +104,18 @@ final class EntrySums {
     /** Returns the sums over the certificates of both. */
     EntrySums plus(EntrySums other) {
         EntrySums total = new EntrySums(keys);
-        total.sums = new long[FIELD_COUNT * keys.getIdLimit()];
-        for (EntrySums part : List.of(this, other)) {
-            for (int offset = 0; offset < total.sums.length; offset++) {
-                total.sums[offset] += part.sums[offset];
-            }
-            part.extraLeads
-                    .long2LongEntrySet()
-                    .fastForEach(lead -> total.extraLeads.addTo(lead.getLongKey(), lead.getLongValue()));
-        }
+        total.addSums(this);
+        total.addSums(other);
         return total;
+    }
+
+    void addSums(EntrySums other) {
+        coverAllIds();
+        int length = Math.min(other.sums.length, FIELD_COUNT * keys.getIdLimit());
+        for (int offset = 0; offset < length; offset++) {
+            sums[offset] += other.sums[offset];
+        }
+        other.extraLeads.long2LongEntrySet().fastForEach(lead -> addLead(lead.getLongKey(), lead.getLongValue()));
     }
 
     /**
@@ -165,8 +166,13 @@ final class EntrySums {
                 - certificate.getSlack(predecessor, entry);
         long leadByGuards = certificate.getLowerBound(predecessor) - certificate.getUpperBound(entry);
         long pair = combineIds(indexed.keyIds()[predecessorIndex], id);
-        long change = sign * (leadByRule - leadByGuards);
-        if (leadByRule > leadByGuards && extraLeads.addTo(pair, change) == -change) {
+        if (leadByRule > leadByGuards) {
+            addLead(pair, sign * (leadByRule - leadByGuards));
+        }
+    }
+
+    private void addLead(long pair, long change) {
+        if (extraLeads.addTo(pair, change) == -change) {
             extraLeads.remove(pair);
         }
     }

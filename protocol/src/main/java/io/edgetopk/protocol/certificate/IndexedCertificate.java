@@ -16,7 +16,7 @@ public record IndexedCertificate(Certificate certificate, int[] keyIds) {
                 .toList();
     }
 
-    /** Moves this certificate's ids to {@code next}. A diff keeps the order of the keys, so only new ones are looked up. */
+    /** Moves this certificate's ids to {@code next}. A diff keeps the order of the keys, so only new ones are looked up. Those get the table's instances. */
     @SuppressWarnings("ReferenceEquality") // An equal key in another instance only costs a lookup.
     IndexedCertificate replaceWith(Certificate next, KeyTable keys) {
         EntryList oldEntries = certificate.getEntryList();
@@ -30,7 +30,12 @@ public record IndexedCertificate(Certificate certificate, int[] keyIds) {
             while (oldIndex < keyIds.length && oldEntries.getKey(oldIndex) != newEntries.getKey(index)) {
                 keys.releaseId(keyIds[oldIndex++]);
             }
-            newIds[index] = oldIndex < keyIds.length ? keyIds[oldIndex++] : keys.acquireId(newEntries.getKey(index));
+            if (oldIndex < keyIds.length) {
+                newIds[index] = keyIds[oldIndex++];
+            } else {
+                newIds[index] = keys.acquireId(newEntries.getKey(index));
+                newEntries.shareKey(index, keys.getKey(newIds[index]));
+            }
         }
         while (oldIndex < keyIds.length) {
             keys.releaseId(keyIds[oldIndex++]);

@@ -108,8 +108,7 @@ final class KeyBounds {
     }
 
     private boolean hasUnnamedCount(int id) {
-        return sums.hasEntries(id)
-                && sums.getEstimate(sums.keys.getKey(id).isLocator() ? id : sums.keys.findLocatorId(id)) > 0;
+        return sums.hasEntries(id) && sums.getEstimate(sums.keys.isLocator(id) ? id : sums.keys.findLocatorId(id)) > 0;
     }
 
     /** Returns the keys whose upper bound reaches {@code minUpper}, or whose estimate exceeds {@code maxOmittedEstimate}. */
@@ -209,7 +208,7 @@ final class KeyBounds {
     /** The entries of its locator can lift a dormant key of any total, so the order of the groups does not find these. */
     private void addDormantKeysOfLocators(Queue<Bounds> highest, int limit) {
         for (int id = 0; id < offsetSums.length; id++) {
-            if (!sums.hasEntries(id) || !sums.keys.getKey(id).isLocator()) {
+            if (!sums.hasEntries(id) || !sums.keys.isLocator(id)) {
                 continue;
             }
             for (DormantKey dormant : dormantKeys.findByLocator(sums.keys.getKey(id))) {

@@ -4,7 +4,6 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,36 +28,51 @@ public final class KeyTable {
     /** By id: the value of the key's locator. */
     private final IntArrayList locatorValues = new IntArrayList();
 
-    private final Int2IntOpenHashMap locatorIds = new Int2IntOpenHashMap();
+    /** By a locator's value: the first id in the chain of the keys with that value. */
+    private final Int2IntOpenHashMap firstIds = new Int2IntOpenHashMap();
+
+    /** By id: the next id in its chain, or {@link #NO_ID}. */
+    private final IntArrayList nextIds = new IntArrayList();
+
+    /** By id: the id of the locator in its chain, which is itself for a locator, or {@link #NO_ID}. */
+    private final IntArrayList locatorIds = new IntArrayList();
+
+    private int locatorCount;
+
     private final Locators locators;
     private long capacityUnits;
-
-    /** By id: an index in the argument of {@link #findJoins}, or an outdated value. */
-    private int[] entryIndexes = IntArrays.EMPTY_ARRAY;
 
     KeyTable(Locators locators) {
         this.locators = locators;
         ids.defaultReturnValue(NO_ID);
-        locatorIds.defaultReturnValue(NO_ID);
+        firstIds.defaultReturnValue(NO_ID);
     }
 
     /** Returns the id of the locator of the name with {@code id}, or {@link #NO_ID} if that has no entry or this is no name. */
     public int findLocatorId(int id) {
-        int locatorId = hasLocators() && isUsed(id) ? locatorIds.get(getLocatorValue(id)) : NO_ID;
+        int locatorId = id == NO_ID ? NO_ID : locatorIds.elements()[id];
         return locatorId == id ? NO_ID : locatorId;
     }
 
     /** Returns the id of the locator of {@code name}, which need not be tracked, or {@link #NO_ID}. */
     int findLocatorId(Key name) {
-        return hasLocators() ? locatorIds.get(locators.computeValue(name)) : NO_ID;
+        int firstId = hasLocators() ? firstIds.get(locators.computeValue(name)) : NO_ID;
+        return firstId == NO_ID ? NO_ID : locatorIds.getInt(firstId);
     }
 
-    /** Returns the index of each name in {@code entryIds} whose locator is there too, each followed by that locator's index. */
-    int[] findJoins(int[] entryIds) {
+    boolean isLocator(int id) {
+        return locatorIds.elements()[id] == id;
+    }
+
+    /**
+     * Returns the index of each name in {@code entryIds} whose locator is there too, each followed by that locator's index.
+     *
+     * @param entryIndexes has room for every id, and any content but negative values
+     */
+    int[] findJoins(int[] entryIds, int[] entryIndexes) {
         if (!hasLocators()) {
             return NO_JOINS;
         }
-        entryIndexes = IntArrays.grow(entryIndexes, getIdLimit(), 0);
         for (int index = 0; index < entryIds.length; index++) {
             entryIndexes[entryIds[index]] = index;
         }
@@ -75,11 +89,7 @@ public final class KeyTable {
     }
 
     private boolean hasLocators() {
-        return !locatorIds.isEmpty();
-    }
-
-    private int getLocatorValue(int id) {
-        return locatorValues.getInt(id);
+        return locatorCount > 0;
     }
 
     public int findId(Key key) {
@@ -89,12 +99,6 @@ public final class KeyTable {
     /** Returns a number above every id. */
     public int getIdLimit() {
         return keys.size();
-    }
-
-    /** Returns the tracked instance of {@code key}, if there is one, so that all certificates share it. */
-    public Key intern(Key key) {
-        int id = findId(key);
-        return id == NO_ID ? key : getKey(id);
     }
 
     /** Returns the keys that have entries, in no defined order. */
@@ -112,10 +116,6 @@ public final class KeyTable {
         return capacityUnits;
     }
 
-    private boolean isUsed(int id) {
-        return entryCounts.getInt(id) > 0;
-    }
-
     Key getKey(int id) {
         return Objects.requireNonNull(keys.get(id));
     }
@@ -129,15 +129,15 @@ public final class KeyTable {
                 keys.add(null);
                 entryCounts.add(0);
                 locatorValues.add(0);
+                nextIds.add(NO_ID);
+                locatorIds.add(NO_ID);
             }
             id = freeIds.popInt();
             keys.set(id, key);
             ids.put(key, id);
             capacityUnits += Limits.getCapacityUnits(key);
             locatorValues.set(id, locators.computeValue(key));
-            if (key.isLocator()) {
-                locatorIds.put(key.getLocatorValue(), id);
-            }
+            linkId(id, key.isLocator());
         }
         entryCounts.elements()[id]++;
         return id;
@@ -146,9 +146,47 @@ public final class KeyTable {
     void releaseId(int id) {
         if (--entryCounts.elements()[id] == 0) {
             capacityUnits -= Limits.getCapacityUnits(getKey(id));
-            locatorIds.remove(getLocatorValue(id), id);
+            unlinkId(id);
             ids.removeInt(keys.set(id, null));
             freeIds.add(id);
+        }
+    }
+
+    private void linkId(int id, boolean isLocator) {
+        int firstId = firstIds.put(locatorValues.getInt(id), id);
+        nextIds.set(id, firstId);
+        if (isLocator) {
+            locatorCount++;
+            setLocatorId(id, id);
+        } else {
+            locatorIds.set(id, firstId == NO_ID ? NO_ID : locatorIds.getInt(firstId));
+        }
+    }
+
+    private void unlinkId(int id) {
+        int value = locatorValues.getInt(id);
+        int firstId = firstIds.get(value);
+        if (isLocator(id)) {
+            locatorCount--;
+            setLocatorId(firstId, NO_ID);
+        }
+        locatorIds.set(id, NO_ID);
+        if (firstId != id) {
+            int previousId = firstId;
+            while (nextIds.getInt(previousId) != id) {
+                previousId = nextIds.getInt(previousId);
+            }
+            nextIds.set(previousId, nextIds.getInt(id));
+        } else if (nextIds.getInt(id) == NO_ID) {
+            firstIds.remove(value);
+        } else {
+            firstIds.put(value, nextIds.getInt(id));
+        }
+    }
+
+    private void setLocatorId(int firstId, int locatorId) {
+        for (int id = firstId; id != NO_ID; id = nextIds.getInt(id)) {
+            locatorIds.set(id, locatorId);
         }
     }
 }

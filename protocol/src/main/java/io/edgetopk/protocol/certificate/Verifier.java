@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,11 @@ public final class Verifier {
         table.listSiteIds().forEach(siteId -> putCertificate(siteId, next.getOrDefault(siteId, Certificate.EMPTY)));
         next.forEach(this::putCertificate);
         selectSites(next.keySet(), List.of());
+    }
+
+    /** Does most of the next verification's work, in tasks that {@code runner} may run in parallel. It changes no result. */
+    public void updateSums(Consumer<List<Runnable>> runner) {
+        table.updateSums(runner);
     }
 
     public boolean hasDormantKeys() {

@@ -178,7 +178,8 @@ public final class CoordinatorProtocol implements LinkProtocol {
         leader = null;
         return runStep(nowMs, output -> {
             if (isSelf) {
-                batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
+                batcher = new Batcher(
+                        state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, runner, nowMs);
                 leader = new Leader(state, links, batcher, copies, runner, electionTimeoutMs, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +85,7 @@ public final class Planner {
     public record Decision(Targets targets, boolean urgent, Set<Key> unprovedKeys) {}
 
     private final YoungPlanner youngPlanner = new YoungPlanner();
-    private final TrendTracker trendTracker = new TrendTracker();
+    private final TrendTracker trendTracker;
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
     private Targets targets = Targets.NONE;
@@ -107,6 +108,11 @@ public final class Planner {
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
     private long refreshAtMs = Long.MIN_VALUE;
+
+    /** {@code runner} may run its tasks in parallel. */
+    public Planner(Consumer<List<Runnable>> runner) {
+        trendTracker = new TrendTracker(runner);
+    }
 
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;

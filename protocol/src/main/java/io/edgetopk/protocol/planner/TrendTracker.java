@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Sums the certificates into one {@link Trend} a key, and measures how fast popularity changes. Velocities come from
@@ -35,6 +37,9 @@ final class TrendTracker {
     /** A key is inactive if its headroom lasts for this part of the counts' age. A steady key near rank k never is. */
     private static final double MIN_DORMANT_AGE_SHARE = 0.25;
 
+    /** One task sums this many sites. The sums are rounded, so the division must not depend on the threads. */
+    private static final int SITES_PER_TASK = 500;
+
     /** A key's share of all progress at the last sample, and the mean square of its relative change. */
     private record History(double share, double volatility) {}
 
@@ -42,6 +47,11 @@ final class TrendTracker {
     private double medianVolatility;
     private long sampledAtMs = Long.MIN_VALUE;
     private int sampledSiteCount;
+    private final Consumer<List<Runnable>> runner;
+
+    TrendTracker(Consumer<List<Runnable>> runner) {
+        this.runner = runner;
+    }
 
     /** {@code allowsDormancy} is true if a key without events would become dormant once it is not watched. */
     Map<Key, Trend> update(PlannerInput input, boolean allowsDormancy) {
@@ -61,6 +71,7 @@ final class TrendTracker {
             }
         }
         Map<Trend, Trend> locatorTrends = findLocatorTrends(input.keys(), trendsById);
+        addSites(input.sites(), trendsById);
         double progressPerTick = 0;
         double borderVelocity = 0;
         double lostBorderSum = 0;
@@ -68,12 +79,12 @@ final class TrendTracker {
         for (PlannerInput.Site site : input.sites()) {
             Certificate certificate = site.certificate();
             if (site.reachable()) {
-                addReachableSite(certificate, site.indexed().keyIds(), trendsById);
+
                 progressPerTick += (double) certificate.progressPerTick();
                 borderVelocity += getBorderVelocity(certificate);
                 siteCount++;
             } else {
-                addLostSite(certificate, site.indexed().keyIds(), trendsById);
+
                 lostBorderSum += (double) certificate.getBorder();
             }
         }
@@ -154,6 +165,58 @@ final class TrendTracker {
                         .skip(result.k() - 1L)
                         .findFirst()
                         .orElse(0L);
+    }
+
+    private void addSites(List<PlannerInput.Site> sites, Trend[] trendsById) {
+        int[] ids = IntStream.range(0, trendsById.length)
+                .filter(id -> trendsById[id] != null)
+                .toArray();
+        Trend[][] parts = new Trend[(sites.size() + SITES_PER_TASK - 1) / SITES_PER_TASK][];
+        runner.accept(IntStream.range(0, parts.length)
+                .<Runnable>mapToObj(index -> () -> {
+                    parts[index] = index == 0 ? trendsById : createEmptyTrends(trendsById, ids);
+                    sites.subList(SITES_PER_TASK * index, Math.min(sites.size(), SITES_PER_TASK * (index + 1)))
+                            .forEach(site -> addSite(site, parts[index]));
+                })
+                .toList());
+        for (int index = 1; index < parts.length; index++) {
+            for (int id : ids) {
+                addSums(trendsById[id], parts[index][id]);
+            }
+        }
+    }
+
+    private static Trend[] createEmptyTrends(Trend[] trendsById, int[] ids) {
+        Trend[] trends = new Trend[trendsById.length];
+        for (int id : ids) {
+            trends[id] = new Trend(trendsById[id].key);
+        }
+        return trends;
+    }
+
+    private static void addSite(PlannerInput.Site site, Trend[] trends) {
+        if (site.reachable()) {
+            addReachableSite(site.certificate(), site.indexed().keyIds(), trends);
+        } else {
+            addLostSite(site.certificate(), site.indexed().keyIds(), trends);
+        }
+    }
+
+    /** Adds every field that {@link #addSite} changes. */
+    private static void addSums(Trend trend, Trend part) {
+        trend.estimate += part.estimate;
+        trend.entryUpper += part.entryUpper;
+        trend.trackingSiteCount += part.trackingSiteCount;
+        trend.growth += part.growth;
+        trend.variance += part.variance;
+        trend.expiry += part.expiry;
+        trend.deviationSum += part.deviationSum;
+        trend.untracked += part.untracked;
+        trend.siteHeadroom += part.siteHeadroom;
+        trend.untrackedVelocity += part.untrackedVelocity;
+        trend.unwatchedSlack += part.unwatchedSlack;
+        trend.lostLower += part.lostLower;
+        trend.lostUpper += part.lostUpper;
     }
 
     /** The caller adds all borders to each key, so an entry subtracts that of its site. */

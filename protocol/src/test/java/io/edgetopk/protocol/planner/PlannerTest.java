@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
     private static final int K = 3;
 
-    private final Planner planner = new Planner();
+    private final Planner planner = new Planner(tasks -> tasks.forEach(Runnable::run));
     private final DormantKeys dormantKeys = new DormantKeys();
     private final Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));

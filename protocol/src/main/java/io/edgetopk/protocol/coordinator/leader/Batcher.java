@@ -2,6 +2,7 @@ package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.CertifyCodec;
 import io.edgetopk.protocol.coordinator.log.Command.Batch;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
@@ -9,14 +10,14 @@ import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,21 +44,32 @@ public final class Batcher {
     /** With this many reports uncommitted for each site and ranking, the log has stalled. */
     private static final int MAX_QUEUED_REPORTS = 32;
 
-    /** A batch that has been applied, and when it was first proposed. */
-    record Committed(List<Update> updates, long proposedAtMs) {}
+    /**
+     * A batch that has been applied, and when it was first proposed.
+     *
+     * @param arrivedAtMs the read time at its proposal, or when its last report arrived if it is part of a backlog
+     */
+    record Committed(List<Update> updates, long proposedAtMs, long arrivedAtMs) {}
+
+    /** Exactly one component is not null. */
+    private record Queued(@Nullable Update update, @Nullable QueuedReport report) {}
 
     private final ReplicatedState state;
     private final long term;
     private final CoordinatorSettings settings;
-    private final Deque<Update> updates = new ArrayDeque<>();
+    private final ParallelRunner runner;
+    private final Deque<Queued> updates = new ArrayDeque<>();
+
+    /** The reports in {@link #updates} that have been added since the last batch. */
+    private final List<QueuedReport> undecodedReports = new ArrayList<>();
 
     /** By ranking id, the number of certificates in {@link #updates}. None is 0. */
-    private final Map<Integer, Integer> queuedCounts = new HashMap<>();
+    private final Int2IntOpenHashMap queuedCounts = new Int2IntOpenHashMap();
 
-    private final BulkQueue bulkReports = new BulkQueue();
+    private final BulkQueue bulkReports;
 
     /** When each ranking with unverified reports is due, by id. */
-    private final Map<Integer, Long> verifyAtMs = new TreeMap<>();
+    private final Int2LongOpenHashMap verifyAtMs = new Int2LongOpenHashMap();
 
     private long batchNumber;
     /** When all rankings are due. */
@@ -68,12 +80,24 @@ public final class Batcher {
     /** When a stale flag is due to change. */
     private long expiryMs = Long.MAX_VALUE;
 
+    /** True if the last batch has left updates in the queue. */
+    private boolean hasBacklog;
+
     private @Nullable Batch inFlight;
     private long proposedAtMs;
+    private long arrivedAtMs;
     private long retryAtMs = Long.MAX_VALUE;
 
     /** The first batch is due at once, because its commit shows that the state is current. */
-    public Batcher(ReplicatedState state, long term, long lastBatchNumber, CoordinatorSettings settings, long nowMs) {
+    public Batcher(
+            ReplicatedState state,
+            long term,
+            long lastBatchNumber,
+            CoordinatorSettings settings,
+            ParallelRunner runner,
+            long nowMs) {
+        this.runner = runner;
+        bulkReports = new BulkQueue(runner);
         this.state = state;
         this.term = term;
         this.settings = settings;
@@ -101,12 +125,19 @@ public final class Batcher {
 
     /** Adds an update that waits for the next batch. */
     void add(Update update) {
-        updates.add(update);
-        countCertificates(update, 1);
+        updates.add(new Queued(update, null));
+        countCertificates(listCertificates(update), 1);
+    }
+
+    /** Adds a report of the routine lane, which waits for the next batch. */
+    void addReport(QueuedReport report) {
+        updates.add(new Queued(null, report));
+        undecodedReports.add(report);
+        countCertificates(report.getCertificates(), 1);
     }
 
     /** Adds a report that later updates may overtake. */
-    void addBulkReport(BulkQueue.Report report) {
+    void addBulkReport(QueuedReport report) {
         bulkReports.addReport(report);
     }
 
@@ -117,7 +148,7 @@ public final class Batcher {
 
     /** Makes a batch due that verifies one ranking. */
     void verifyBy(int rankingId, long dueMs) {
-        verifyAtMs.merge(rankingId, dueMs, Math::min);
+        verifyAtMs.mergeLong(rankingId, dueMs, Math::min);
         nextVerificationMs = Math.min(nextVerificationMs, dueMs);
     }
 
@@ -139,17 +170,17 @@ public final class Batcher {
         if (inFlight != null) {
             return retryAtMs;
         }
-        // A bulk report is due as soon as the log is idle, which it has been at most since the last proposal.
-        long dueMs = bulkReports.isEmpty() ? Math.min(proposeAtMs, nextVerificationMs) : proposedAtMs;
+        // A backlog is due as soon as the log is idle, which it has been at most since the last proposal.
+        long dueMs = isProposalDue(Long.MIN_VALUE) ? proposedAtMs : Math.min(proposeAtMs, nextVerificationMs);
         return Math.min(dueMs, expiryMs);
     }
 
-    void runDueWork(long nowMs, Output output) {
-        boolean isDue = nowMs >= getNextDeadlineMs();
-        if (inFlight == null && (isDue || updates.size() >= EARLY_BATCH_SITES)) {
-            inFlight = takeBatch(nowMs, output);
+    /** The leader has handled the frames that arrived before {@code readUntilMs}. All deadlines but the expiry are judged by that time. */
+    void runDueWork(long nowMs, long readUntilMs, Output output) {
+        if (inFlight == null && (isProposalDue(readUntilMs) || nowMs >= expiryMs)) {
             proposedAtMs = nowMs;
-        } else if (inFlight == null || !isDue) {
+            inFlight = takeBatch(readUntilMs, output);
+        } else if (inFlight == null || nowMs < retryAtMs) {
             return;
         }
         retryAtMs = Long.MAX_VALUE;
@@ -167,57 +198,90 @@ public final class Batcher {
         if (inFlight == null || state.getTerm() != term || state.getBatchNumber() < inFlight.number()) {
             return Optional.empty();
         }
-        Committed committed = new Committed(inFlight.updates(), proposedAtMs);
+        Committed committed = new Committed(inFlight.updates(), proposedAtMs, arrivedAtMs);
         inFlight = null;
         retryAtMs = Long.MAX_VALUE;
         return Optional.of(committed);
     }
 
-    private Batch takeBatch(long nowMs, Output output) {
-        List<Update> taken = new ArrayList<>();
-        CertifyCodec certifyCodec = new CertifyCodec();
-        for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
-            byteCount += CommandCodec.measureByteCount(updates.getFirst(), certifyCodec);
-            countCertificates(updates.getFirst(), -1);
-            taken.add(updates.removeFirst());
-        }
-        if (updates.isEmpty()) {
-            taken.addAll(bulkReports.takeReports(MAX_BULK_BYTES, certifyCodec, output));
-        }
-        List<Integer> rankingIds = takeDueRankings(nowMs);
-        if (!updates.isEmpty()) {
-            proposeBy(nowMs);
-        }
-        return new Batch(term, ++batchNumber, settings, rankingIds, taken);
+    private boolean isProposalDue(long readUntilMs) {
+        return hasBacklog
+                || !bulkReports.isEmpty()
+                || updates.size() >= EARLY_BATCH_SITES
+                || readUntilMs >= Math.min(proposeAtMs, nextVerificationMs);
     }
 
-    private void countCertificates(Update update, int change) {
-        if (update instanceof Certify certify) {
-            for (NextCertificate next : certify.certificates()) {
-                queuedCounts.merge(
-                        next.rankingId(), change, (count, added) -> count + added == 0 ? null : count + added);
+    private Batch takeBatch(long readUntilMs, Output output) {
+        QueuedReport.decodeAll(undecodedReports, runner);
+        undecodedReports.clear();
+        List<Update> taken = new ArrayList<>();
+        CertifyCodec certifyCodec = new CertifyCodec();
+        arrivedAtMs = readUntilMs;
+        for (int byteCount = 0; !updates.isEmpty() && byteCount < MAX_BATCH_BYTES; ) {
+            Update update = takeUpdate(output);
+            if (update != null) {
+                byteCount += CommandCodec.measureByteCount(update, certifyCodec);
+                taken.add(update);
+            }
+        }
+        hasBacklog = !updates.isEmpty();
+        if (!hasBacklog) {
+            taken.addAll(bulkReports.takeReports(MAX_BULK_BYTES, certifyCodec, output));
+        }
+        return new Batch(term, ++batchNumber, settings, takeDueRankings(readUntilMs), taken);
+    }
+
+    /** Returns null if the next update is a malformed report. */
+    private @Nullable Update takeUpdate(Output output) {
+        Queued next = updates.removeFirst();
+        QueuedReport report = next.report();
+        if (report == null) {
+            countCertificates(listCertificates(Objects.requireNonNull(next.update())), -1);
+            return next.update();
+        }
+        countCertificates(report.getCertificates(), -1);
+        arrivedAtMs = hasBacklog ? report.getArrivedAtMs() : arrivedAtMs;
+        return report.takeUpdate(output).orElse(null);
+    }
+
+    private static List<NextCertificate> listCertificates(Update update) {
+        return update instanceof Certify certify ? certify.certificates() : List.of();
+    }
+
+    private void countCertificates(List<NextCertificate> certificates, int change) {
+        for (NextCertificate next : certificates) {
+            if (queuedCounts.addTo(next.rankingId(), change) == -change) {
+                queuedCounts.remove(next.rankingId());
             }
         }
     }
 
-    private List<Integer> takeDueRankings(long nowMs) {
-        if (nowMs >= proposeAtMs) {
-            state.rankings.getAll().forEach(ranking -> verifyBy(ranking.id, nowMs));
+    private List<Integer> takeDueRankings(long readUntilMs) {
+        if (readUntilMs >= proposeAtMs) {
+            state.rankings.getAll().forEach(ranking -> verifyBy(ranking.id, readUntilMs));
             proposeAtMs = Long.MAX_VALUE;
         }
-        List<Integer> dueIds = verifyAtMs.entrySet().stream()
-                .filter(due -> nowMs - getDeferralMs(due.getKey()) >= due.getValue())
-                .map(Map.Entry::getKey)
+        List<Integer> dueIds = verifyAtMs
+                .keySet()
+                .intStream()
+                .filter(id -> readUntilMs - (hasBacklog(id) ? MAX_DEFERRAL_MS : 0) >= verifyAtMs.get(id))
+                .sorted()
+                .boxed()
                 .toList();
-        dueIds.forEach(verifyAtMs::remove);
-        dueIds.stream().filter(bulkReports::hasReports).forEach(id -> verifyAtMs.put(id, nowMs));
-        nextVerificationMs = verifyAtMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+        for (int id : dueIds) {
+            if (hasBacklog(id)) {
+                verifyAtMs.put(id, readUntilMs);
+            } else {
+                verifyAtMs.remove(id);
+            }
+        }
+        nextVerificationMs = verifyAtMs.values().longStream().min().orElse(Long.MAX_VALUE);
         return dueIds;
     }
 
     /** A verification is wasted while more of the ranking's reports may be queued. */
-    private long getDeferralMs(int rankingId) {
-        return updates.isEmpty() && !bulkReports.hasReports(rankingId) ? 0 : MAX_DEFERRAL_MS;
+    private boolean hasBacklog(int rankingId) {
+        return hasBacklog || bulkReports.hasReports(rankingId);
     }
 
     private int getRankingCount() {

@@ -81,7 +81,7 @@ public final class CopyCollector {
     private static SortedMap<Integer, Long> collectSequences(ReplicatedState state, String siteId) {
         SortedMap<Integer, Long> sequences = new TreeMap<>();
         for (RankingState ranking : state.rankings.getAll()) {
-            RankedSite site = ranking.sites.get(siteId);
+            RankedSite site = ranking.findSite(siteId);
             if (site != null && site.getSequence() > 0) {
                 sequences.put(ranking.id, site.getSequence());
             }

@@ -45,14 +45,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One term of leadership. It holds the sessions, and routes each event to the class that has the job: {@link Admission}
  * opens sessions, after {@link ReportRecovery} has proposed what the last leader lost. {@link Batcher} proposes reports, {@link PlanDispatcher} sends plans, {@link TickSchedule} and {@link
  * FlowController} pace the sites, and {@link ReachabilityMonitor} flags those that are overdue.
+ *
+ * <p>A wait for the sites ends by the <i>read time</i>, before which all frames have been handled. So a leader that is behind verifies and
+ * plans no more often than one that is not, and its {@link TickSchedule} lets it catch up.
  *
  * <p>Nothing here is replicated.
  */
@@ -106,8 +108,8 @@ public final class Leader {
     /** A lower bound on when each session was last heard. */
     private long minHeardAtMs = Long.MIN_VALUE;
 
-    /** When the last committed batch was proposed, until the next step shows how long it took to publish. */
-    private OptionalLong publishingSinceMs = OptionalLong.empty();
+    /** The last committed batch, until the next step shows how long it took to publish. */
+    private Batcher.@Nullable Committed publishingBatch;
 
     /** {@code links} is a live view of the replica's links. */
     public Leader(
@@ -150,12 +152,12 @@ public final class Leader {
     }
 
     public long getNextDeadlineMs() {
-        if (committedOpenCount > 0 || areSchedulesDue) {
+        if (committedOpenCount > 0 || areSchedulesDue || publishingBatch != null) {
             return schedule.getCurrentTickMs(); // It has passed.
         }
-        return publishingSinceMs.orElse(Math.min(
+        return Math.min(
                 Math.min(Math.min(nextScanMs, getRecoveryDeadlineMs()), schedule.getNextTickMs()),
-                Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs())));
+                Math.min(batcher.getNextDeadlineMs(), plans.getNextDeadlineMs()));
     }
 
     /** Ends the site's session if the link may have a new one, unless the link is that of another log. */
@@ -176,7 +178,7 @@ public final class Leader {
     public void handleMessage(SiteLink link, Message message, long nowMs, Output output) {
         Session session = sessions.get(link.siteId());
         if (message instanceof Message.ReportCopies) {
-            recovery.handleCopies(link, getLateTimeMs(nowMs), nowMs);
+            recovery.handleCopies(link, getLateTimeMs(nowMs), getReadTimeMs(nowMs));
         } else if (session == null) {
             if (message instanceof ForkCheck check) {
                 admission.compareWithMerge(link, check, getLateTimeMs(nowMs));
@@ -288,22 +290,23 @@ public final class Leader {
 
     /** Does whatever is due, and may be called at any time. */
     public void runDueWork(long nowMs, Output output) {
-        if (publishingSinceMs.isPresent()) {
-            schedule.addCommitSample(nowMs - publishingSinceMs.getAsLong());
+        long readUntilMs = getReadTimeMs(nowMs);
+        if (publishingBatch != null) {
+            schedule.addCommitSample(nowMs - publishingBatch.proposedAtMs(), nowMs - publishingBatch.arrivedAtMs());
             flow.handlePublished(nowMs);
             delays.recordProofs(nowMs, output);
-            publishingSinceMs = OptionalLong.empty();
+            publishingBatch = null;
         }
         // A step's frames leave when it ends, and a schedule that is sent late sets its site's clock behind. The site's
         // reports
         // then look overdue. So a step has either one long task or schedules, and the next step follows at once.
         if (plans.hasDuePlanners()) {
             plans.runDueWork(sessions.values(), nowMs, output);
-            batcher.runDueWork(nowMs, output);
+            batcher.runDueWork(nowMs, readUntilMs, output);
             return;
-        } else if (nowMs >= getRecoveryDeadlineMs()) {
-            recovery.releaseLinks(nowMs).forEach(link -> handleHello(link, nowMs, output));
-            batcher.runDueWork(nowMs, output);
+        } else if (readUntilMs >= getRecoveryDeadlineMs()) {
+            recovery.releaseLinks(readUntilMs).forEach(link -> handleHello(link, nowMs, output));
+            batcher.runDueWork(nowMs, readUntilMs, output);
             return;
         }
         openSessions(nowMs, output);
@@ -318,7 +321,7 @@ public final class Leader {
             nextScanMs = nowMs + SCAN_INTERVAL_MS;
         }
         counts.completeQueries(nowMs);
-        batcher.runDueWork(nowMs, output);
+        batcher.runDueWork(nowMs, readUntilMs, output);
     }
 
     /** {@code bulkTickTimeMs} is present for a report in the bulk lane. */
@@ -332,23 +335,26 @@ public final class Leader {
             return;
         }
         startTickIfDue(nowMs, output);
-        long arrivedAtMs = nowMs - queueDelayMs;
+        long arrivedAtMs = getReadTimeMs(nowMs);
         session.handleReport(report, arrivedAtMs);
         boolean isCurrentTick = session.getReportedAtMs() >= schedule.getCurrentTickMs();
         long proposeByMs = getLateTimeMs(nowMs);
         List<NextCertificate> certificates =
                 session.takeCertificates(report, bulkTickTimeMs.orElse(session.getReportedAtMs()));
-        if (bulkTickTimeMs.isPresent()) {
-            addBulkReport(session, report, certificates, output);
+        Lane lane = bulkTickTimeMs.isPresent() ? Lane.BULK : Lane.ROUTINE;
+        var queued = new SessionReport(session, report, certificates, lane, arrivedAtMs, this::closeMalformedSession);
+        if (certificates.isEmpty()) {
+            var unused = queued.takeUpdate(output);
+        } else if (lane == Lane.BULK) {
+            batcher.addBulkReport(queued);
         } else {
-            session.createUpdates(report, certificates, session.getNames().decodeKeys(report.keyNames(), Lane.ROUTINE))
-                    .forEach(batcher::add);
+            batcher.addReport(queued);
         }
         for (int index = 0; index < certificates.size(); index++) {
             int rankingId = certificates.get(index).rankingId();
             if (session.hasRanking(rankingId)) {
                 boolean isExtraCut = report.rankings().get(index).isExtraCut();
-                proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, nowMs);
+                proposeByMs = plans.handleReport(session, rankingId, isCurrentTick, isExtraCut, arrivedAtMs);
                 if (report.isTick() && !isCurrentTick) {
                     // It is late already, and must not wait for the next tick's reports.
                     proposeByMs = Math.min(proposeByMs, getLateTimeMs(nowMs));
@@ -367,23 +373,10 @@ public final class Leader {
         renewHolder(session, nowMs);
     }
 
-    private void addBulkReport(Session session, Report report, List<NextCertificate> certificates, Output output) {
-        Supplier<List<Key>> keys = session.getNames().deferBulkKeys(report.keyNames());
-        Function<Output, List<Certify>> decoder = nextOutput -> {
-            try {
-                List<Certify> updates = session.createUpdates(report, certificates, keys.get());
-                session.acknowledgeBulk(report, nextOutput);
-                return updates;
-            } catch (MalformedDataException exception) {
-                closeSession(session.getSiteId(), "malformed frame: " + exception.getMessage(), nextOutput);
-                return List.of();
-            }
-        };
-        if (certificates.isEmpty()) {
-            var unused = decoder.apply(output);
-        } else {
-            batcher.addBulkReport(new BulkQueue.Report(
-                    session.getSiteId(), certificates.get(0).rankingId(), decoder));
+    private void closeMalformedSession(Session session, Output output) {
+        if (session.equals(sessions.get(session.getSiteId()))) {
+            String reason = "malformed frame: " + session.getKeyDecoder().getError();
+            closeSession(session.getSiteId(), reason, output);
         }
     }
 
@@ -396,13 +389,13 @@ public final class Leader {
     }
 
     private void handleBatchCommitted(Batcher.Committed batch, long nowMs, Output output) {
-        publishingSinceMs = OptionalLong.of(batch.proposedAtMs());
+        publishingBatch = batch;
         flow.handleCommitted(batch.updates(), batch.proposedAtMs());
         if (!hasCommittedBatch) {
             hasCommittedBatch = true;
             reachability.inherit(state.sites.getAll(), nowMs);
         }
-        plans.handleCommitted(batch.updates(), sessions, batcher, nowMs);
+        plans.handleCommitted(batch.updates(), sessions, batcher, nowMs, getReadTimeMs(nowMs));
         for (Update update : batch.updates()) {
             if (update instanceof Open) {
                 committedOpenCount++;
@@ -475,15 +468,15 @@ public final class Leader {
     }
 
     private void startTickIfDue(long nowMs, Output output) {
-        if (nowMs < schedule.getNextTickMs()) {
+        if (getReadTimeMs(nowMs) < schedule.getNextTickMs()) {
             return;
         }
-        schedule.advance(nowMs);
+        schedule.advance(getReadTimeMs(nowMs));
         areSchedulesDue = true;
         sessions.values().stream()
                 .flatMapToLong(session -> session.getRoundTripMs().stream())
                 .max()
-                .ifPresentOrElse(schedule::adaptTo, schedule::shortenOverloadedTick);
+                .ifPresentOrElse(schedule::adaptTo, schedule::adaptToLoad);
         versionNotifier.sendDueNotice(sessions.values(), state, nowMs, output);
 
         for (Session session : sessions.values()) {
@@ -502,7 +495,7 @@ public final class Leader {
     }
 
     private void scanSites(long nowMs, Output output) {
-        long readUntilMs = nowMs - queueDelayMs;
+        long readUntilMs = getReadTimeMs(nowMs);
         reachability
                 .expireSites(
                         admission::isSiteOpening,
@@ -545,7 +538,11 @@ public final class Leader {
     }
 
     private long getLateTimeMs(long nowMs) {
-        return nowMs + schedule.getLateDelayMs();
+        return getReadTimeMs(nowMs) + schedule.getLateDelayMs();
+    }
+
+    private long getReadTimeMs(long nowMs) {
+        return nowMs - queueDelayMs;
     }
 
     private void closeSession(String siteId, String reason, Output output) {

@@ -157,7 +157,8 @@ final class PlanDispatcher {
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
-    void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
+    void handleCommitted(
+            List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs, long readUntilMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = false;
@@ -166,7 +167,7 @@ final class PlanDispatcher {
                 Session session = sessions.get(certify.siteId());
                 for (NextCertificate next : certify.certificates()) {
                     certifiedIds.add(next.rankingId());
-                    RankingState ranking = registry.find(next.rankingId());
+                    RankingState ranking = next.adoptedPlans().isEmpty() ? null : registry.find(next.rankingId());
                     if (session != null && ranking != null) {
                         session.handleCommitted(ranking);
                     }
@@ -185,7 +186,7 @@ final class PlanDispatcher {
             ranking.planner.handleCommitted(nowMs);
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
+            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
                 if (ranking.planner.canKeepInheritedRules()
                         && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
                     ranking.markChanged();
@@ -227,9 +228,13 @@ final class PlanDispatcher {
             rankings.values().stream()
                     .filter(ranking -> session.hasRanking(ranking.state.id))
                     .forEach(ranking -> recordIncompletePlan(session, ranking));
-            sendDuePlans(session, nowMs, output);
             awaitReports(session, nowMs);
         }
+        runSiteTasks(
+                sessions.stream()
+                        .map(session -> new SitePlans(session, List.of(), nowMs))
+                        .toList(),
+                output);
     }
 
     /** Makes every ranking wait for the site's report of a tick that began at {@code startMs}. */
@@ -251,7 +256,11 @@ final class PlanDispatcher {
             List<Session> waiting = List.copyOf(sendingSessions);
             sendingSessions.clear();
             nextSendMs = Long.MAX_VALUE;
-            waiting.forEach(session -> sendDuePlans(session, nowMs, output));
+            runSiteTasks(
+                    waiting.stream()
+                            .map(session -> new SitePlans(session, List.of(), nowMs))
+                            .toList(),
+                    output);
         }
     }
 
@@ -273,7 +282,8 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
                     entry.id(),
-                    id -> new RankingLeader(registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry)));
+                    id -> new RankingLeader(
+                            registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry, runner)));
         }
     }
 
@@ -351,11 +361,7 @@ final class PlanDispatcher {
         List<SitePlans> sites = sessions.stream()
                 .map(session -> new SitePlans(session, runs, nowMs))
                 .toList();
-        runner.runAll(List.copyOf(sites));
-        for (SitePlans site : sites) {
-            output.addAll(site.output);
-            scheduleWaitingPlans(site.session);
-        }
+        runSiteTasks(sites, output);
         for (int index = 0; index < runs.size(); index++) {
             List<Session> receivers = new ArrayList<>();
             boolean isIncomplete = false;
@@ -367,6 +373,14 @@ final class PlanDispatcher {
             }
             runs.get(index).ranking.hasIncompletePlans = isIncomplete;
             recordPlans(runs.get(index), receivers, nowMs);
+        }
+    }
+
+    private void runSiteTasks(List<SitePlans> sites, Output output) {
+        runner.runAll(List.copyOf(sites));
+        for (SitePlans site : sites) {
+            output.addAll(site.output);
+            scheduleWaitingPlans(site.session);
         }
     }
 

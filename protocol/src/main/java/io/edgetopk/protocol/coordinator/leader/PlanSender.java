@@ -16,6 +16,7 @@ import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Turns the plans of one session into frames, in the lanes that its {@link LinkScheduler} chooses. */
 final class PlanSender {
@@ -26,13 +27,13 @@ final class PlanSender {
 
     private final SiteLink link;
     private final long sessionNumber;
-    private final KeyNames names;
+    private final Supplier<KeyNames> names;
     private final LinkScheduler<Part> scheduler;
 
     /** When the queries that were sent would have ended at their share of the link. */
     private double queriesEndMs = Double.NEGATIVE_INFINITY;
 
-    PlanSender(SiteLink link, long sessionNumber, KeyNames names) {
+    PlanSender(SiteLink link, long sessionNumber, Supplier<KeyNames> names) {
         this.link = link;
         this.sessionNumber = sessionNumber;
         this.names = names;
@@ -45,7 +46,7 @@ final class PlanSender {
                 rankingIndex,
                 rankingId,
                 plan,
-                plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
+                plan.bytes().length + names.get().estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()));
         scheduler.addPart(
                 rankingIndex,
                 PlanCodec.isUrgent(plan) ? 0 : 1,
@@ -106,7 +107,7 @@ final class PlanSender {
     private PlanUpdate createUpdate(List<Part> parts, Lane lane, long nowMs) {
         List<Key> keys =
                 parts.stream().flatMap(part -> part.plan().keys().stream()).toList();
-        byte[] keyNames = names.encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);
+        byte[] keyNames = names.get().encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);
         parts.forEach(part -> WireAccounting.addKeyNames(
                 part.rankingId(),
                 WireAccounting.Cause.KEY_NAME_DOWN,

@@ -61,8 +61,7 @@ final class PlanStream {
     }
 
     boolean hasUnansweredUrgentPlan() {
-        return plans.subList(plans.size() - unadoptedPlans.size(), plans.size()).stream()
-                .anyMatch(PlanCodec::isUrgent);
+        return !unadoptedPlans.isEmpty() && unadoptedPlans.stream().anyMatch(PlanCodec::isUrgent);
     }
 
     /**
@@ -71,6 +70,9 @@ final class PlanStream {
      * @throws MalformedDataException if there are fewer
      */
     List<Payload> takeAdoptedPlans(int planCount) {
+        if (planCount == 0) {
+            return List.of();
+        }
         checkRange("adoptedPlanCount", planCount, 0, unadoptedPlans.size());
         List<Payload> adopted = List.copyOf(unadoptedPlans.subList(0, planCount));
         unadoptedPlans.subList(0, adopted.size()).clear();

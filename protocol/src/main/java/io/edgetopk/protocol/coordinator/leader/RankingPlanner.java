@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
@@ -53,7 +54,7 @@ final class RankingPlanner {
     private final RankingRegistry registry;
     private final RankingState ranking;
     private final boolean hasPeriods;
-    private final Planner planner = new Planner();
+    private final Planner planner;
     private final NamingPolicy naming = new NamingPolicy();
     private PlanBuilder builder;
     private @Nullable PlannerInput latestInput;
@@ -67,7 +68,8 @@ final class RankingPlanner {
     private @Nullable Decision inheritedRound;
     private long inheritedUntilMs = Long.MAX_VALUE;
 
-    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry) {
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, ParallelRunner runner) {
+        planner = new Planner(runner::runAll);
         this.registry = registry;
         ranking = registry.get(entry.id());
         hasPeriods = entry.definition().window() instanceof Window.Calendar;

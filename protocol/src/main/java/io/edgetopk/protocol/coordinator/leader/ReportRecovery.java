@@ -120,7 +120,7 @@ final class ReportRecovery {
         Map<Integer, Long> lastSequences = new HashMap<>();
         for (ReportCopy copy : copies.copies()) {
             RankingState ranking = state.rankings.find(copy.rankingId());
-            RankedSite stored = ranking == null ? null : ranking.sites.get(link.siteId());
+            RankedSite stored = ranking == null ? null : ranking.findSite(link.siteId());
             StreamId streamId = new StreamId(link.hello().incarnationId(), copy.streamNumber());
             if (stored == null || !stored.getStreamId().equals(streamId)) {
                 continue;

@@ -30,10 +30,10 @@ import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -51,7 +51,11 @@ final class Session {
         final PlanStream plans;
         final DelayMonitor.Cuts cuts = new DelayMonitor.Cuts(Session.this);
         long sequence;
-        OptionalLong sealedAtMs = OptionalLong.empty();
+        boolean hasCut;
+        long sealedAtMs;
+
+        /** The session's {@link #reportCount} at this ranking's last report. */
+        long reportNumber;
 
         RankingChannel(int index, int rankingId, StreamId streamId, PlanStream plans, long sequence) {
             this.index = index;
@@ -68,14 +72,15 @@ final class Session {
     private final int generation;
     private final TickTimeCoder timeCoder;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-    private final KeyNames names;
+    private final ReportKeyDecoder keyDecoder;
     private final PlanSender planSender;
 
     /** By index. It keeps a deleted ranking for as long as the replicated state can decode its reports. */
-    private final Map<Integer, RankingChannel> channels = new HashMap<>();
+    private final Int2ObjectMap<RankingChannel> channels = new Int2ObjectOpenHashMap<>();
 
-    private final Map<Integer, RankingChannel> channelsByRankingId = new HashMap<>();
+    private final Int2ObjectMap<RankingChannel> channelsByRankingId = new Int2ObjectOpenHashMap<>();
     private int nextIndex;
+    private long reportCount;
     private boolean isConfirmed;
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
     private long tickAgeMs;
@@ -97,8 +102,8 @@ final class Session {
         sentSchedule = schedule;
         sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
-        names = new KeyNames(keyCache::intern);
-        planSender = new PlanSender(link, number, names);
+        keyDecoder = new ReportKeyDecoder(new KeyNames(keyCache::intern));
+        planSender = new PlanSender(link, number, keyDecoder::getNames);
         List<StreamStart> starts = addChannels(state.rankings);
         int resumeBytes = link.send(
                 new Resume(
@@ -120,7 +125,7 @@ final class Session {
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
     List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
-        channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
+        channelsByRankingId.keySet().removeIf((int id) -> rankings.find(id) == null);
         channels.values()
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
@@ -214,22 +219,27 @@ final class Session {
                 && parts.get(0).rankingIndex() < nextIndex
                 && !channels.containsKey(parts.get(0).rankingIndex())) {
             return List.of(); // It has waited in the bulk lane since before its ranking was deleted.
-        } else if (parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
-            throw new MalformedDataException("the report has two certificates of one ranking");
         }
-        return parts.stream()
-                .map(part -> createNextCertificate(part, tickTimeMs))
-                .toList();
+        reportCount++;
+        long clockGainMs = roundTrip.getClockGainMs();
+        List<NextCertificate> certificates = new ArrayList<>(parts.size());
+        for (RankingReport part : parts) {
+            certificates.add(createNextCertificate(part, tickTimeMs - clockGainMs));
+        }
+        return certificates;
     }
 
     /** Returns true if {@code report} has a ranking that was deleted too long ago to decode it, as after a pause of the site. */
     boolean hasForgottenRanking(Report report) {
+        if (channels.size() == nextIndex) {
+            return false;
+        }
         return report.rankings().stream()
                 .anyMatch(part -> part.rankingIndex() < nextIndex && !channels.containsKey(part.rankingIndex()));
     }
 
-    KeyNames getNames() {
-        return names;
+    ReportKeyDecoder getKeyDecoder() {
+        return keyDecoder;
     }
 
     /** Returns the log records of {@code report}, which has {@code certificates} and {@code keys}. */
@@ -295,19 +305,20 @@ final class Session {
         RankingChannel channel = channels.get(report.rankingIndex());
         if (channel == null) {
             throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
+        } else if (channel.reportNumber == reportCount) {
+            throw new MalformedDataException("the report has two certificates of one ranking");
         } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
-            channel.sealedAtMs = OptionalLong.of(
-                    report.sealAgeMs() < 0
-                            ? RankedSite.UNKNOWN_TIME
-                            : tickTimeMs - report.sealAgeMs() - roundTrip.getClockGainMs());
+            channel.hasCut = true;
+            channel.sealedAtMs = report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs();
+        } else if (!channel.hasCut) {
+            throw new MalformedDataException("the first report of a ranking must seal a cut");
         }
-        long sealedAtMs = channel.sealedAtMs.orElseThrow(
-                () -> new MalformedDataException("the first report of a ranking must seal a cut"));
+        channel.reportNumber = reportCount;
         return new NextCertificate(
                 channel.rankingId,
                 channel.streamId,
                 ++channel.sequence,
-                sealedAtMs,
+                channel.sealedAtMs,
                 channel.plans.takeAdoptedPlans(report.adoptedPlanCount()));
     }
 

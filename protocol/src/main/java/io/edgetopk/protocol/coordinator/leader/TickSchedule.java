@@ -9,7 +9,8 @@ import io.edgetopk.protocol.message.Message.Schedule;
  *
  * <p>The tick is the longest with which a leader's failure delays no event beyond 2 s. An event that just misses a cut waits
  * one tick, and its report is lost with the leader. The election, the report's way and its repetition follow, and their commits.
- * That also leaves time for two resolution rounds without a failure. The tick is never shorter than a commit, because an
+ * That also leaves time for two resolution rounds without a failure. The tick is never shorter than the time from a report's arrival to its
+ * publication, because an
  * overloaded leader would then fall further behind with each tick.
  */
 final class TickSchedule {
@@ -63,13 +64,16 @@ final class TickSchedule {
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
+    private int loadedTickMs = MIN_TICK_MS;
     private int shortTickCount;
     private double commitMs;
 
-    private long lastCommitMs;
+    private long lastLatencyMs;
 
-    /** The shorter of the last two commits. A single slow one is a stall, which a longer tick would only prolong. */
-    private long sustainedCommitMs;
+    /** The longest latency that two consecutive batches of this tick have had. A single one is a stall, which a longer tick would only prolong. */
+    private long sustainedLatencyMs;
+
+    private boolean hasLatencySample;
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
@@ -109,7 +113,7 @@ final class TickSchedule {
                 - electionTimeoutMs
                 - VOTING_MS
                 - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
-        int minTickMs = getMinTickMs();
+        int minTickMs = takeMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
             tickMs -= TICK_STEP_MS;
@@ -121,17 +125,17 @@ final class TickSchedule {
     }
 
     /** Replaces {@link #adaptTo} while no site has a round trip. A new session takes four ticks to measure one. */
-    void shortenOverloadedTick() {
-        if (tickMs > MAX_TICK_MS) {
-            tickMs = Math.min(tickMs, getMinTickMs());
-        }
+    void adaptToLoad() {
+        int minTickMs = takeMinTickMs();
+        tickMs = tickMs > MAX_TICK_MS ? minTickMs : Math.max(tickMs, minTickMs);
     }
 
-    /** Records how long a batch took from its proposal until it was verified. */
-    void addCommitSample(long durationMs) {
+    /** Records how long a batch took until it was verified: from its proposal, and from the arrival of its last report. */
+    void addCommitSample(long durationMs, long latencyMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
-        sustainedCommitMs = Math.min(lastCommitMs, durationMs);
-        lastCommitMs = durationMs;
+        sustainedLatencyMs = Math.max(sustainedLatencyMs, Math.min(lastLatencyMs, latencyMs));
+        lastLatencyMs = latencyMs;
+        hasLatencySample = true;
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {
@@ -152,9 +156,15 @@ final class TickSchedule {
         return Math.max(MIN_LATE_DELAY_MS, Math.min((long) commitMs, getReportTimeoutMs()));
     }
 
-    private int getMinTickMs() {
-        return (int) Math.max(
-                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (sustainedCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
+    /** Returns the tick that the last one's load needs. A tick without a commit has the load of the one before. */
+    private int takeMinTickMs() {
+        if (hasLatencySample) {
+            long neededMs = (sustainedLatencyMs / TICK_STEP_MS + 1) * TICK_STEP_MS;
+            loadedTickMs = (int) Math.max(MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, neededMs));
+        }
+        sustainedLatencyMs = 0;
+        hasLatencySample = false;
+        return loadedTickMs;
     }
 
     private boolean canGrowWithin(double availableMs) {

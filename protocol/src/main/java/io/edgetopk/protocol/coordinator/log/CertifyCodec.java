@@ -13,7 +13,6 @@ import io.edgetopk.protocol.message.MessageCodec;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Writes or reads the {@link Certify} updates of one batch. Most sites add the same keys, so a batch has
@@ -33,17 +32,22 @@ public final class CertifyCodec {
 
     /** Returns about what {@code certify} adds to the batch. An instance that measures does not write. */
     int measureByteCount(Certify certify) {
-        return Stream.concat(
-                                Stream.of(certify.diffs()),
-                                certify.certificates().stream().flatMap(next -> next.adoptedPlans().stream()))
-                        .mapToInt(payload -> HEADER_BYTES
-                                + payload.bytes().length
-                                + payload.keys().stream()
-                                        .mapToInt(key ->
-                                                KEY_NUMBER_BYTES + (keyNumbers.put(key, 1) == 0 ? key.getLength() : 0))
-                                        .sum())
-                        .sum()
-                + HEADER_BYTES * certify.certificates().size();
+        int byteCount = measureByteCount(certify.diffs());
+        for (NextCertificate next : certify.certificates()) {
+            byteCount += HEADER_BYTES;
+            for (Payload plan : next.adoptedPlans()) {
+                byteCount += measureByteCount(plan);
+            }
+        }
+        return byteCount;
+    }
+
+    private int measureByteCount(Payload payload) {
+        int byteCount = HEADER_BYTES + payload.bytes().length;
+        for (Key key : payload.keys()) {
+            byteCount += KEY_NUMBER_BYTES + (keyNumbers.put(key, 1) == 0 ? key.getLength() : 0);
+        }
+        return byteCount;
     }
 
     void write(BitWriter writer, Certify certify) {

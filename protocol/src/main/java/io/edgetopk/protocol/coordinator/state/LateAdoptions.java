@@ -83,7 +83,7 @@ public final class LateAdoptions {
     void update(RankingState ranking, LongSupplier timeMs) {
         for (String siteId : List.copyOf(pendingIds)) {
             Adoption adoption = Objects.requireNonNull(adoptions.get(siteId));
-            RankedSite site = ranking.sites.get(siteId);
+            RankedSite site = ranking.findSite(siteId);
             if (site == null) {
                 continue;
             } else if (site.sequence > 0 && adoption.phase() == Phase.EXPECTED) {

@@ -24,6 +24,9 @@ public final class RankedSite {
     /** Its row in the ranking's {@link SiteTable}, as of that table's last update. */
     int row;
 
+    /** True once its ranking has another instance for the site, or none. */
+    boolean isRemoved;
+
     RankedSite(SiteRecord site, RankingState ranking) {
         this.site = site;
         this.ranking = ranking;

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator.state;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.Command.PutRanking;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
 import io.edgetopk.protocol.ranking.RankingCatalog;
@@ -149,6 +150,14 @@ public final class RankingRegistry {
             expiryMs = Math.min(expiryMs, ranking.getNextExpiryMs());
         }
         return expiryMs;
+    }
+
+    /** Updates in parallel the site tables that have many changes. Any other is updated when it is read. */
+    void updateTables(ParallelRunner runner) {
+        runner.runAll(getAll().stream()
+                .filter(RankingState::hasManyChangedSites)
+                .<Runnable>map(ranking -> ranking::getTable)
+                .toList());
     }
 
     /** Makes every ranking due for verification. */

@@ -16,6 +16,7 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.LogSummary;
@@ -168,6 +169,10 @@ public final class RankingState {
         return reachableScope;
     }
 
+    public @Nullable RankedSite findSite(String siteId) {
+        return sitesById.get(siteId);
+    }
+
     public RankedSite getSite(String siteId) {
         return Objects.requireNonNull(sitesById.get(siteId), siteId);
     }
@@ -185,6 +190,10 @@ public final class RankingState {
         return table.update();
     }
 
+    boolean hasManyChangedSites() {
+        return table.hasManyChanges();
+    }
+
     /** Call after a change of {@code site} or its record. */
     void markChanged(RankedSite site) {
         table.markChanged(site);
@@ -197,7 +206,7 @@ public final class RankingState {
 
     /** Derives what a snapshot omits. */
     void finishRestore(CoordinatorSettings settings) {
-        verifyScopes(settings);
+        verifyScopes(settings, ParallelRunner.SERIAL);
     }
 
     /** Throws {@link IllegalStateException} if a running total or the table differs from the sites. It reads every site. */
@@ -235,14 +244,17 @@ public final class RankingState {
         markAllChanged();
         RankedSite ranked = new RankedSite(site, this);
         sortedSites.put(site.id, ranked);
-        sitesById.put(site.id, ranked);
+        RankedSite replaced = sitesById.put(site.id, ranked);
+        if (replaced != null) {
+            replaced.isRemoved = true;
+        }
         return ranked;
     }
 
     void removeSite(String siteId) {
         setCertificate(getSite(siteId), Certificate.EMPTY);
         sortedSites.remove(siteId);
-        sitesById.remove(siteId);
+        Objects.requireNonNull(sitesById.remove(siteId)).isRemoved = true;
         markAllChanged();
     }
 
@@ -516,12 +528,12 @@ public final class RankingState {
     }
 
     /** Verifies the certificates if they have changed, and publishes what differs from the current answers. */
-    void publish(Context context) {
+    void publish(Context context, ParallelRunner runner) {
         boolean changed = needsVerification;
         needsVerification = false;
         if (changed) {
             removeOffsetsOfMergedSites();
-            verifyScopes(context.settings());
+            verifyScopes(context.settings(), runner);
 
             if (context.mayPublish() && context.isRosterComplete()) {
                 publication.acceptIfProved(allScope, context);
@@ -539,7 +551,7 @@ public final class RankingState {
         currentView.update(context.minVersion());
     }
 
-    private void verifyScopes(CoordinatorSettings settings) {
+    private void verifyScopes(CoordinatorSettings settings, ParallelRunner runner) {
         // The settings have at least k entries, which can be more than the share.
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
         MergedSites merged = findMergedSites();
@@ -552,6 +564,7 @@ public final class RankingState {
             unreachableRows.andNot(reachableRows);
             verifier.selectSites(table.listIds(reachableRows), table.listIds(unreachableRows));
         }
+        verifier.updateSums(runner::runAll);
         VerificationResult result = verifier.verifyReachable(settings.k(), settings.exactCounts());
         reachableScope = new RankingScope(table, reachableRows, merged, verifier, result, siteCapacity);
         watchedKeyCount = reachableScope.countWatchedKeys();

@@ -160,6 +160,7 @@ public final class ReplicatedState {
         if (rollbackCheck.finishRecoveryIfDue()) {
             reconcileSites();
         }
+        rankings.updateTables(runner);
         mayDefer &= !expireUnreportedWindows();
         recordRetirements();
         rankings.getAll()
@@ -242,7 +243,7 @@ public final class ReplicatedState {
                 if (ranking.needsVerification) {
                     dueEntries.add(entry);
                 } else {
-                    publishRanking(entry, contexts.apply(entry));
+                    publishRanking(entry, contexts.apply(entry), runner);
                 }
             }
         }
@@ -250,7 +251,7 @@ public final class ReplicatedState {
             rankings.updateShares(dueEntries);
         }
         runner.runAll(dueEntries.stream()
-                .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry)))
+                .<Runnable>map(entry -> () -> publishRanking(entry, contexts.apply(entry), runner))
                 .toList());
     }
 
@@ -262,12 +263,12 @@ public final class ReplicatedState {
         return voters.stream().filter(site -> site.certifiedIncarnationId != 0).count() > voters.size() / 2;
     }
 
-    private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context) {
+    private void publishRanking(RankingCatalog.Entry entry, RankingState.Context context, ParallelRunner runner) {
         RankingState ranking = rankings.get(entry.id());
         if (ranking.needsVerification && !entry.definition().window().isAllTime()) {
             ranking.expireLostSites();
         }
-        ranking.publish(context);
+        ranking.publish(context, runner);
     }
 
     private void advanceClock(Stamp stamp) {
@@ -284,11 +285,14 @@ public final class ReplicatedState {
     }
 
     private void recordUpgrades(Batch batch) {
-        for (Update update : batch.updates()) {
-            SiteRecord site = update instanceof Open ? sites.find(update.siteId()) : null;
-            if (site != null && site.upgradedAtMs == Long.MAX_VALUE) {
-                site.upgradedAtMs = clock.getLatestTimeMs(sites.getAll());
-            }
+        List<SiteRecord> upgraded = batch.updates().stream()
+                .filter(Open.class::isInstance)
+                .map(update -> sites.find(update.siteId()))
+                .filter(site -> site != null && site.upgradedAtMs == Long.MAX_VALUE)
+                .toList();
+        if (!upgraded.isEmpty()) {
+            long timeMs = clock.getLatestTimeMs(sites.getAll());
+            upgraded.forEach(site -> site.upgradedAtMs = timeMs);
         }
     }
 

@@ -13,31 +13,29 @@ import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies consecutive reports of one batch. Those that extend different certificates are decoded in parallel, which changes no
- * state. They are then stored or rejected in the order of the log, so the result does not depend on the threads.
+ * state. Meanwhile one thread at a time stores or rejects them in the order of the log, so the result does not depend on the threads.
  */
 final class ReportApplier {
     /** More tasks than cores only add overhead. */
     private static final int MAX_TASK_COUNT = 16;
 
-    /**
-     * Reports are decoded and stored in chunks of about this many entries, so that each reuses the buffers that the last has
-     * replaced. Without threads, a chunk is one report.
-     */
-    private static final int CHUNK_ENTRY_COUNT = 1 << 18;
+    /** The pool keeps this many rows for the reports that are decoded and not yet stored. */
+    private static final int SPARE_ROW_COUNT = 1 << 18;
 
-    /** Beside a chunk, the pool keeps this fraction of all rows, because the verifiers retain up to a quarter in each tick. */
+    /** It also keeps this fraction of all rows, because the verifiers retain up to a quarter in each tick. */
     private static final int SPARE_ROWS_DIVISOR = 3;
 
     /** One report, with what it extends and what it gives. */
@@ -54,7 +52,7 @@ final class ReportApplier {
         /** Retained until the report is decoded, because an earlier report of another site can discard them. */
         final List<DiffDecoder.Base> bases = new ArrayList<>();
 
-        int baseEntryCount;
+        volatile boolean isDecoded;
         List<CertificateUpdate> updates = List.of();
 
         @Nullable
@@ -66,9 +64,13 @@ final class ReportApplier {
         }
 
         void findSites() {
-            rankedSites.clear();
-            for (RankingState ranking : rankings) {
-                rankedSites.add(ranking == null ? null : ranking.getSite(site.id));
+            for (int index = 0; index < rankings.size(); index++) {
+                RankingState ranking = rankings.get(index);
+                if (index == rankedSites.size()) {
+                    rankedSites.add(ranking == null ? null : ranking.getSite(site.id));
+                } else if (ranking != null && Objects.requireNonNull(rankedSites.get(index)).isRemoved) {
+                    rankedSites.set(index, ranking.getSite(site.id));
+                }
             }
         }
 
@@ -79,6 +81,7 @@ final class ReportApplier {
                 error = String.valueOf(exception.getMessage());
             }
             bases.forEach(base -> base.certificate().releaseEntries());
+            isDecoded = true;
         }
     }
 
@@ -93,6 +96,13 @@ final class ReportApplier {
 
     /** What the limit on entries leaves, while reports are being stored. */
     private long freeUnits;
+
+    private final AtomicInteger nextDecodedIndex = new AtomicInteger();
+
+    /** True while a task changes the replicated state and {@link #storedCount}. */
+    private final AtomicBoolean isStoring = new AtomicBoolean();
+
+    private int storedCount;
 
     /** {@code rejectedSites} and {@code outdatedSites} receive those parts of the {@link ReplicatedState.Result}. */
     ReportApplier(
@@ -149,45 +159,41 @@ final class ReportApplier {
     }
 
     void applyReports() {
-        int taskCount = runner.isSerial() ? 1 : MAX_TASK_COUNT;
-        long chunkEntryCount = runner.isSerial() ? 0 : CHUNK_ENTRY_COUNT;
-        List<DiffDecoder> decoders = Stream.generate(() -> new DiffDecoder(state.rowPool))
-                .limit(Math.min(taskCount, reports.size()))
-                .toList();
-        freeUnits = reports.isEmpty() ? 0 : state.rankings.getFreeUnits();
-        for (int start = 0; start < reports.size(); ) {
-            int end = start + 1;
-            for (long entryCount = 0; end < reports.size() && entryCount < chunkEntryCount; end++) {
-                entryCount += reports.get(end).baseEntryCount;
-            }
-            List<PendingReport> chunk = reports.subList(start, end);
-            decodeReports(chunk, decoders);
-            for (PendingReport report : chunk) {
-                storeOrReject(report);
-                report.updates.forEach(update -> update.certificate().releaseEntries());
-            }
-            start = end;
+        if (reports.isEmpty()) {
+            return;
         }
-        state.rowPool.trimTo(state.rankings.getEntryCount() / SPARE_ROWS_DIVISOR + CHUNK_ENTRY_COUNT);
+        freeUnits = state.rankings.getFreeUnits();
+        nextDecodedIndex.set(0);
+        storedCount = 0;
+        runner.runAll(Collections.nCopies(Math.min(MAX_TASK_COUNT, reports.size()), this::processReports));
+        storeDecodedReports();
+        state.rowPool.trimTo(state.rankings.getEntryCount() / SPARE_ROWS_DIVISOR + SPARE_ROW_COUNT);
         reports.clear();
         pendingRankingIds.clear();
     }
 
-    /** Each task takes the next report when it is free, because reports differ in size. */
-    private void decodeReports(List<PendingReport> chunk, List<DiffDecoder> decoders) {
-        Iterator<PendingReport> remaining = chunk.iterator();
-        runner.runAll(decoders.stream()
-                .limit(chunk.size())
-                .<Runnable>map(decoder -> () -> {
-                    for (PendingReport report = takeNext(remaining); report != null; report = takeNext(remaining)) {
-                        report.decode(decoder);
-                    }
-                })
-                .toList());
+    /** Each task takes the next report when it is free, because reports differ in size. Storing at once frees buffers for the next. */
+    private void processReports() {
+        DiffDecoder decoder = null;
+        for (int index = nextDecodedIndex.getAndIncrement();
+                index < reports.size();
+                index = nextDecodedIndex.getAndIncrement()) {
+            decoder = decoder == null ? new DiffDecoder(state.rowPool) : decoder;
+            reports.get(index).decode(decoder);
+            // A failure leaves the flag set, so that no other thread stores a report in the undefined state.
+            if (isStoring.compareAndSet(false, true)) {
+                storeDecodedReports();
+                isStoring.set(false);
+            }
+        }
     }
 
-    private synchronized @Nullable PendingReport takeNext(Iterator<PendingReport> remaining) {
-        return remaining.hasNext() ? remaining.next() : null;
+    private void storeDecodedReports() {
+        for (; storedCount < reports.size() && reports.get(storedCount).isDecoded; storedCount++) {
+            PendingReport report = reports.get(storedCount);
+            storeOrReject(report);
+            report.updates.forEach(update -> update.certificate().releaseEntries());
+        }
     }
 
     private void storeOrReject(PendingReport report) {
@@ -299,13 +305,8 @@ final class ReportApplier {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
         }
         Certificate base = end.getBase(next);
-        report.baseEntryCount += base.entries().size();
-        report.bases.add(new DiffDecoder.Base(
-                base,
-                next.adoptedPlans(),
-                ranking == null
-                        ? UnaryOperator.identity()
-                        : ranking.getVerifier().getKeyTable()::intern));
+
+        report.bases.add(new DiffDecoder.Base(base, next.adoptedPlans(), UnaryOperator.identity()));
     }
 
     /** Returns why the report is invalid, or null. */

@@ -36,6 +36,10 @@ public final class SiteRegistry {
     private static final long UNDATED_LOSS = Long.MAX_VALUE;
 
     private final SortedMap<String, SiteRecord> sites = new TreeMap<>();
+
+    /** The same, for each report: among thousands of ids, a search of the tree takes microseconds. */
+    private final Map<String, SiteRecord> sitesById = new HashMap<>();
+
     private final Map<Long, SiteRecord> sitesByLogId = new HashMap<>();
     private final SortedSet<String> awaitedIds = new TreeSet<>();
     private final RankingRegistry rankings;
@@ -63,7 +67,7 @@ public final class SiteRegistry {
     }
 
     public @Nullable SiteRecord find(String siteId) {
-        return sites.get(siteId);
+        return sitesById.get(siteId);
     }
 
     public @Nullable SiteRecord findByLog(long logId) {
@@ -107,14 +111,15 @@ public final class SiteRegistry {
         site.reachable = isReachable;
         descriptions = null;
         for (RankingState ranking : rankings.getAll()) {
-            Optional.ofNullable(ranking.sites.get(site.id)).ifPresent(ranking::markChanged);
+            Optional.ofNullable(ranking.findSite(site.id)).ifPresent(ranking::markChanged);
         }
         rankings.invalidateAll();
     }
 
     /** Returns the sites of a rebuild's roster that have not connected. Each may be the only one that has saved a merge. */
     public List<SiteRecord> listUnconnected() {
-        return getAll().stream()
+        return awaitedIds.stream()
+                .map(sites::get)
                 .filter(site -> site.lifecycle == SiteLifecycle.AWAITED)
                 .toList();
     }
@@ -136,6 +141,7 @@ public final class SiteRegistry {
     void add(SiteRecord site) {
         site.checkInvariants();
         sites.put(site.id, site);
+        sitesById.put(site.id, site);
         setLifecycle(site, site.lifecycle);
         setLogId(site, site.logId);
     }
@@ -150,6 +156,7 @@ public final class SiteRegistry {
             site.generation = entry == null ? 1 : entry.generation();
             site.lostBeforeMs = entry == null ? SiteEntry.NO_LOSS : entry.lostBeforeMs();
             sites.put(siteId, site);
+            sitesById.put(siteId, site);
             rankings.getAll().forEach(ranking -> ranking.resetSite(site));
             recordChange();
         }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * each change of a {@link RankedSite} or its {@link SiteRecord} needs {@link #markChanged} or {@link #markAllChanged}.
  */
 final class SiteTable {
+    /** Reading this many rows takes longer than waking a thread. */
+    private static final int MANY_ROWS = 64;
+
     private final RankingState ranking;
 
     /** Boxed once, since it is looked up for each report. */
@@ -94,6 +97,10 @@ final class SiteTable {
     /** Covers added and removed sites too. */
     void markAllChanged() {
         areAllChanged = true;
+    }
+
+    boolean hasManyChanges() {
+        return (areAllChanged ? ranking.sites.size() : changedRows.cardinality()) >= MANY_ROWS;
     }
 
     /** Reads the sites that have changed, and returns this table. */

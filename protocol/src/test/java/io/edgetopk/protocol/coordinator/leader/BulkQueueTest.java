@@ -17,6 +17,7 @@ import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +25,7 @@ final class BulkQueueTest {
     private static final CoordinatorSettings SETTINGS = new CoordinatorSettings(2, false, 2000);
 
     private final ReplicatedState state = new ReplicatedState();
-    private final Batcher batcher = new Batcher(state, 0, 0, SETTINGS, 0);
+    private final Batcher batcher = new Batcher(state, 0, 0, SETTINGS, ParallelRunner.SERIAL, 0);
     private final List<String> acknowledgedSites = new ArrayList<>();
 
     @Test
@@ -64,7 +65,7 @@ final class BulkQueueTest {
         for (long nowMs = 0; nowMs <= 4000; nowMs += 500) {
             batcher.add(new Command.SetStatus("s1", SiteStatus.DEFAULT), nowMs);
             Output output = Output.create();
-            batcher.runDueWork(nowMs, output);
+            batcher.runDueWork(nowMs, nowMs, output);
             var batch = (Command.Batch)
                     CommandCodec.decode(output.proposals().get(0).command());
             if (batch.scheduledRankingIds().contains(rankingId)) {
@@ -81,14 +82,41 @@ final class BulkQueueTest {
     }
 
     private void addBulkReport(String siteId, int rankingId, int byteCount) {
-        batcher.addBulkReport(new BulkQueue.Report(siteId, rankingId, output -> {
-            acknowledgedSites.add(siteId);
-            return List.of(createReport(siteId, rankingId, byteCount));
-        }));
+        Certify certify = createReport(siteId, rankingId, byteCount);
+        batcher.addBulkReport(new QueuedReport() {
+            @Override
+            public String getSiteId() {
+                return siteId;
+            }
+
+            @Override
+            public List<NextCertificate> getCertificates() {
+                return certify.certificates();
+            }
+
+            @Override
+            public long getArrivedAtMs() {
+                return 0;
+            }
+
+            @Override
+            public int getUndecodedByteCount() {
+                return 0;
+            }
+
+            @Override
+            public void decodeKeys() {}
+
+            @Override
+            public Optional<Certify> takeUpdate(Output output) {
+                acknowledgedSites.add(siteId);
+                return Optional.of(certify);
+            }
+        });
     }
 
     private List<String> commitBatch() {
-        batcher.runDueWork(0, Output.create());
+        batcher.runDueWork(0, 0, Output.create());
         Command batch = new Command.Batch(0, batcher.getBatchNumber(), SETTINGS, List.of(), List.of());
         var unused = state.apply(new Stamp(0, 0, 0), batch, ParallelRunner.SERIAL);
         return batcher.takeCommitted().orElseThrow().updates().stream()

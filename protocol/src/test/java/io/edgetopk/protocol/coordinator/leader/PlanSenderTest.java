@@ -34,7 +34,8 @@ final class PlanSenderTest {
                 Labels.NONE,
                 Set.of(),
                 0);
-        var sender = new PlanSender(new SiteLink(1, "s1", hello), 1, new KeyNames(UnaryOperator.identity()));
+        KeyNames names = new KeyNames(UnaryOperator.identity());
+        var sender = new PlanSender(new SiteLink(1, "s1", hello), 1, () -> names);
         sender.addPlan(
                 0, 0, /* isInternal= */ false, new Payload(new byte[LinkScheduler.MAX_FRAME_BYTES + 1], List.of()));
         Output output = Output.create();

@@ -21,20 +21,20 @@ class TickScheduleTest {
 
     @Test
     void stallThatHasEndedDoesNotLengthenTheTick() {
-        schedule.addCommitSample(3900);
-        schedule.addCommitSample(15);
+        schedule.addCommitSample(3900, 3900);
+        schedule.addCommitSample(15, 15);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isEqualTo(1000);
     }
 
     @Test
     void tickIsLongerThanConsecutiveSlowCommitsUntilOneIsFast() {
-        schedule.addCommitSample(2100);
-        schedule.addCommitSample(2400);
+        schedule.addCommitSample(2100, 2100);
+        schedule.addCommitSample(2400, 2400);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isEqualTo(2250);
 
-        schedule.addCommitSample(15);
+        schedule.addCommitSample(15, 15);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isLessThanOrEqualTo(1250);
     }
