@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -69,6 +70,16 @@ public final class EventLoops implements AutoCloseable {
 
     public Bootstrap createDatagramBootstrap(EventLoop loop) {
         return new Bootstrap().group(loop).channel(usesEpoll ? EpollDatagramChannel.class : NioDatagramChannel.class);
+    }
+
+    /** Returns bootstraps whose sockets can bind one UDP port: one for each thread, or only one without epoll. */
+    public List<Bootstrap> createSharedDatagramBootstraps() {
+        if (!usesEpoll) {
+            return List.of(createDatagramBootstrap(getNextLoop()));
+        }
+        return listLoops().stream()
+                .map(loop -> createDatagramBootstrap((EventLoop) loop).option(EpollChannelOption.SO_REUSEPORT, true))
+                .toList();
     }
 
     /**

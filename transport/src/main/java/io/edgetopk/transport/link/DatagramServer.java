@@ -5,12 +5,15 @@ import io.edgetopk.protocol.datagram.DatagramCodec;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Listener;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,7 +39,9 @@ final class DatagramServer implements DatagramPath.Factory {
     private final Map<Announcer, DatagramPath> pathsByAnnouncer = new ConcurrentHashMap<>();
     private final Set<InetAddress> authenticatedHosts = ConcurrentHashMap.newKeySet();
     private volatile long listenStartNanos;
-    private volatile @Nullable DatagramSocket socket;
+
+    /** Each thread has its own, so that a burst of reports has several buffers, and one of plans waits for no other thread. */
+    private volatile List<DatagramSocket> sockets = List.of();
 
     /** For {@code restartReplyPeriod} after {@link #listen}, any host gets the reply to an unknown connection id. */
     DatagramServer(LinkCounters counters, Duration restartReplyPeriod) {
@@ -47,17 +52,23 @@ final class DatagramServer implements DatagramPath.Factory {
     /** Binds the UDP port with the number of {@code listener}'s TCP port, and closes it with that one. Returns false if it cannot. */
     boolean listen(EventLoops loops, Listener listener) {
         listenStartNanos = System.nanoTime();
-        socket = new DatagramSocket(loops, loops.getNextLoop(), listener.getAddress(), this::dispatchDatagram);
-        ChannelFuture bound = socket.getBound().awaitUninterruptibly();
-        if (bound.isSuccess()) {
+        List<DatagramSocket> boundSockets = new ArrayList<>();
+        for (Bootstrap bootstrap : loops.createSharedDatagramBootstraps()) {
+            var socket = new DatagramSocket(bootstrap, listener.getAddress(), this::dispatchDatagram);
+            ChannelFuture bound = socket.getBound().awaitUninterruptibly();
+            if (!bound.isSuccess()) {
+                LOG.warn(
+                        "Cannot listen on UDP {}, so sites report over TLS, at twice the traffic: {}",
+                        Addresses.format(listener.getAddress()),
+                        bound.cause().getMessage());
+                boundSockets.forEach(DatagramSocket::close);
+                return false;
+            }
             listener.addChannel(bound.channel());
-        } else {
-            LOG.warn(
-                    "Cannot listen on UDP {}, so sites report over TLS, at twice the traffic: {}",
-                    Addresses.format(listener.getAddress()),
-                    bound.cause().getMessage());
+            boundSockets.add(socket);
         }
-        return bound.isSuccess();
+        sockets = List.copyOf(boundSockets);
+        return true;
     }
 
     @Override
@@ -109,9 +120,13 @@ final class DatagramServer implements DatagramPath.Factory {
     }
 
     private void sendDatagram(byte[] datagram, InetSocketAddress destination) {
-        DatagramSocket current = socket;
-        if (current != null) {
-            current.send(datagram, destination);
+        DatagramSocket selected = null;
+        for (DatagramSocket socket : sockets) {
+            selected =
+                    selected == null || socket.getBound().channel().eventLoop().inEventLoop() ? socket : selected;
+        }
+        if (selected != null) {
+            selected.send(datagram, destination);
         }
     }
 }

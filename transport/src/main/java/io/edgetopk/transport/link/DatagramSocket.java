@@ -1,6 +1,7 @@
 package io.edgetopk.transport.link;
 
 import io.edgetopk.transport.EventLoops;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class DatagramSocket {
     private static final Logger LOG = LoggerFactory.getLogger(DatagramSocket.class);
 
-    /** Holds one tick's reports of 8,000 sites, which arrive together. Linux limits it to net.core.rmem_max. */
+    /** Holds about 3,000 reports, and those of a tick arrive together. Linux limits it to net.core.rmem_max. */
     private static final int RECEIVE_BUFFER_BYTES = 4 << 20;
 
     /** Netty's default, which exceeds any valid datagram. */
@@ -37,7 +38,11 @@ final class DatagramSocket {
             EventLoop loop,
             InetSocketAddress address,
             BiConsumer<byte[], InetSocketAddress> receiver) {
-        bound = loops.createDatagramBootstrap(loop)
+        this(loops.createDatagramBootstrap(loop), address, receiver);
+    }
+
+    DatagramSocket(Bootstrap bootstrap, InetSocketAddress address, BiConsumer<byte[], InetSocketAddress> receiver) {
+        bound = bootstrap
                 .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
