@@ -137,18 +137,14 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         long queuedAtMs = MonotonicClock.getNowMs();
         return callAndWait(() -> {
-            long startMs = MonotonicClock.getNowMs();
             var stamp = new Stamp(term, monotonicMs, epochMs);
+            long commitMs = System.currentTimeMillis() - epochMs;
+            long startMs = MonotonicClock.getNowMs();
             runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), queuedAtMs);
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);
-            LOG.debug(
-                    "Applied index={} of {} bytes in {} ms, after {} ms in the queue",
-                    logIndex,
-                    command.length,
-                    MonotonicClock.getNowMs() - startMs,
-                    startMs - queuedAtMs);
+            StepLog.logEntry(recentStates.getLatest(), command, commitMs, MonotonicClock.getNowMs() - startMs);
             return protocol.getLastCommandError();
         });
     }
@@ -302,7 +298,9 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         try {
             long nowMs = MonotonicClock.getNowMs();
             protocol.setQueueDelayMs(Math.max(0, nowMs - queuedAtMs));
-            performOutput(step.apply(nowMs));
+            Output output = step.apply(nowMs);
+            performOutput(output);
+            StepLog.logStep(output, nowMs - queuedAtMs, MonotonicClock.getNowMs() - nowMs);
             armTimer();
         } catch (RuntimeException | Error e) {
             handleFatalError(e);
