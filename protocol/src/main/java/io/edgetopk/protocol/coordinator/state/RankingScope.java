@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.DormantKeys;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A set of sites, all or only the reachable ones, with what their certificates prove. It is valid until one of them changes. */
 public final class RankingScope {
+    /** The bits of a key's role in a blockage. */
+    private static final byte UNPROVED = 1;
+
+    private static final byte LOCATOR_OF_UNPROVED = 2;
+
     private final List<RankedSite> sites;
 
     /** Those of {@link #sites} in the ranking's {@link SiteTable}. */
@@ -179,34 +185,33 @@ public final class RankingScope {
             return included.filter(site -> site.certificate.getBorder() > 0).toList();
         }
         KeyTable keys = verifier.getKeyTable();
-        BitSet unprovedIds = new BitSet();
-        result.unprovedKeys().stream()
-                .mapToInt(keys::findId)
-                .filter(id -> id != KeyTable.NO_ID)
-                .forEach(unprovedIds::set);
-        BitSet locatorIds = new BitSet();
-        unprovedIds.stream()
-                .map(keys::findLocatorId)
-                .filter(id -> id != KeyTable.NO_ID)
-                .forEach(locatorIds::set);
+        byte[] roles = new byte[keys.getIdLimit()];
+        for (Key key : result.unprovedKeys()) {
+            int id = keys.findId(key);
+            int locatorId = keys.findLocatorId(id);
+            if (id != KeyTable.NO_ID) {
+                roles[id] |= UNPROVED;
+            }
+            if (locatorId != KeyTable.NO_ID) {
+                roles[locatorId] |= LOCATOR_OF_UNPROVED;
+            }
+        }
         return included.filter(site -> isImprecise(
                         verifier.getCertificate(site.getId()),
-                        unprovedIds,
-                        locatorIds,
+                        roles,
                         result.unprovedKeys().size()))
                 .toList();
     }
 
-    /** {@code unprovedCount} includes the keys that no site tracks, which have no id. {@code locatorIds} are those of the unproved names. */
-    private static boolean isImprecise(
-            IndexedCertificate indexed, BitSet unprovedIds, BitSet locatorIds, int unprovedCount) {
+    /** {@code roles} is by key id. {@code unprovedCount} includes the keys that no site tracks, which have no id. */
+    private static boolean isImprecise(IndexedCertificate indexed, byte[] roles, int unprovedCount) {
         Certificate certificate = indexed.certificate();
         int[] keyIds = indexed.keyIds();
         // The ids take a tenth of the memory of the rows, so they are read first.
         if (certificate.getBorder() > 0 || certificate.limits().dormancyThreshold() > 0) {
             int trackedCount = 0;
             for (int id : keyIds) {
-                trackedCount += unprovedIds.get(id) ? 1 : 0;
+                trackedCount += roles[id] & UNPROVED;
             }
             if (trackedCount < unprovedCount) {
                 return true;
@@ -214,7 +219,7 @@ public final class RankingScope {
         }
         Entry entry = certificate.createEntryView();
         for (int index = 0; index < keyIds.length; index++) {
-            if ((unprovedIds.get(keyIds[index]) || locatorIds.get(keyIds[index]))
+            if (roles[keyIds[index]] != 0
                     && certificate.getLowerBound(entry.moveTo(index)) < certificate.getUpperBound(entry)) {
                 return true;
             }
