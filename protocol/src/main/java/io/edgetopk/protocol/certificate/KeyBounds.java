@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.DormantKeys.DormantKey;
 import io.edgetopk.protocol.certificate.VerificationResult.Bounds;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,6 +28,13 @@ final class KeyBounds {
     private static final Comparator<Bounds> BY_UPPER_BOUND =
             Comparator.comparingLong(Bounds::upper).reversed().thenComparing(Bounds::key);
 
+    /** The arrays of one {@link KeyBounds} at a time. New ones would be megabytes of garbage in each verification. */
+    static final class Buffers {
+        private long[] estimates = LongArrays.EMPTY_ARRAY;
+        private long[] lowerBounds = LongArrays.EMPTY_ARRAY;
+        private long[] upperBounds = LongArrays.EMPTY_ARRAY;
+    }
+
     private final EntrySums sums;
     private final DormantKeys dormantKeys;
     private final long borderSum;
@@ -45,10 +53,13 @@ final class KeyBounds {
     /** The locators of tracked names. The estimate of such a locator repeats a part of its name's. */
     private final BitSet namedLocatorIds = new BitSet();
 
-    /** By key id: the offsets of the sites at which it is dormant, and the sum of their adjustments. */
-    private final long[] offsetSums;
+    private final int idLimit;
 
-    private final long[] adjustmentSums;
+    /** By key id, up to {@link #idLimit}. All three are 0 for a key without entries. */
+    private final long[] estimates;
+
+    private final long[] lowerBounds;
+    private final long[] upperBounds;
 
     /**
      * Of the keys without any entry, those with the highest upper bounds. There are more than k unless none is omitted,
@@ -56,34 +67,38 @@ final class KeyBounds {
      */
     private final List<Bounds> dormantCandidates;
 
-    /** {@code sums} has the entries of {@code sites}. */
-    KeyBounds(List<CertificateTable.Site> sites, EntrySums sums, DormantKeys dormantKeys, long borderSum, int k) {
+    /** {@code sums} has the entries of {@code sites}. It is read in one pass, and the searches then scan one array each. */
+    KeyBounds(
+            List<CertificateTable.Site> sites,
+            EntrySums sums,
+            DormantKeys dormantKeys,
+            long borderSum,
+            int k,
+            Buffers buffers) {
         this.sums = sums;
         this.dormantKeys = dormantKeys;
         this.borderSum = borderSum;
         siteAdjustments = new long[dormantKeys.getSiteCount()];
-        offsetSums = new long[sums.keys.getIdLimit()];
-        adjustmentSums = new long[offsetSums.length];
+        idLimit = sums.keys.getIdLimit();
+        estimates = buffers.estimates = LongArrays.grow(buffers.estimates, idLimit, 0);
+        lowerBounds = buffers.lowerBounds = LongArrays.grow(buffers.lowerBounds, idLimit, 0);
+        upperBounds = buffers.upperBounds = LongArrays.grow(buffers.upperBounds, idLimit, 0);
+        readSums();
         if (dormantKeys.getKeyCount() > 0) {
             sites.forEach(this::addHolder);
             excludedSites.set(0, siteAdjustments.length);
             excludedSites.andNot(countedSites);
             addOffsetsToTrackedKeys();
         }
-        for (int id = 0; id < offsetSums.length; id++) {
-            if (sums.keys.findLocatorId(id) != KeyTable.NO_ID && sums.hasEntries(id)) {
-                namedLocatorIds.set(sums.keys.findLocatorId(id));
-            }
-        }
         dormantCandidates = findDormantCandidates(k + EXTRA_DORMANT_CANDIDATES);
     }
 
     /** Returns the first {@code k} keys by estimate and then by key, without the locators of tracked names. */
     List<Bounds> findLeaders(int k) {
-        long minEstimate = findKthLargest(k, id -> namedLocatorIds.get(id) ? 0 : getEstimate(id));
+        long minEstimate = findKthLargest(k, estimates, id -> namedLocatorIds.get(id) ? 0 : estimates[id]);
         Queue<Bounds> leaders = new PriorityQueue<>(BY_ESTIMATE.reversed());
-        for (int id = 0; id < offsetSums.length; id++) {
-            if (getEstimate(id) >= minEstimate && mayHaveEvents(id) && !namedLocatorIds.get(id)) {
+        for (int id = 0; id < idLimit; id++) {
+            if (estimates[id] >= minEstimate && mayHaveEvents(id) && !namedLocatorIds.get(id)) {
                 addIfAmongFirst(leaders, k, createBounds(id), BY_ESTIMATE);
             }
         }
@@ -93,13 +108,15 @@ final class KeyBounds {
 
     /** Returns the k-th largest lower bound, or 0 if there are fewer keys. */
     long findKthLowerBound(int k) {
-        return findKthLargest(k, sums::getLower);
+        return findKthLargest(k, lowerBounds, id -> lowerBounds[id]);
     }
 
     /** Returns about what {@link #findKthLowerBound} would be if the sites named their keys. It is no bound. */
     long estimateKthLowerBound(int k) {
         return findKthLargest(
-                k, id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? getEstimate(id) : sums.getLower(id));
+                k,
+                estimates,
+                id -> namedLocatorIds.get(id) ? 0 : hasUnnamedCount(id) ? estimates[id] : lowerBounds[id]);
     }
 
     /** Returns true if a part of the key's estimate may be in the entries of a locator. */
@@ -114,8 +131,8 @@ final class KeyBounds {
     /** Returns the keys whose upper bound reaches {@code minUpper}, or whose estimate exceeds {@code maxOmittedEstimate}. */
     List<Bounds> selectKeys(long minUpper, long maxOmittedEstimate) {
         List<Bounds> selected = new ArrayList<>();
-        for (int id = 0; id < offsetSums.length; id++) {
-            if ((getUpper(id) >= minUpper || getEstimate(id) > maxOmittedEstimate) && mayHaveEvents(id)) {
+        for (int id = 0; id < idLimit; id++) {
+            if ((upperBounds[id] >= minUpper || estimates[id] > maxOmittedEstimate) && mayHaveEvents(id)) {
                 selected.add(createBounds(id));
             }
         }
@@ -125,33 +142,40 @@ final class KeyBounds {
         return selected;
     }
 
-    private long getEstimate(int id) {
-        return sums.getEstimate(id) + offsetSums[id];
-    }
-
-    private long getUpper(int id) {
-        return sums.getUpperLessBorders(id) + borderSum + offsetSums[id] + adjustmentSums[id];
+    private void readSums() {
+        for (int id = 0; id < idLimit; id++) {
+            boolean hasEntries = sums.hasEntries(id);
+            estimates[id] = sums.getEstimate(id);
+            lowerBounds[id] = sums.getLower(id);
+            upperBounds[id] = hasEntries ? sums.getUpperLessBorders(id) + borderSum : 0;
+            if (hasEntries && sums.keys.findLocatorId(id) != KeyTable.NO_ID) {
+                namedLocatorIds.set(sums.keys.findLocatorId(id));
+            }
+        }
     }
 
     private boolean mayHaveEvents(int id) {
-        return sums.hasEntries(id) && getUpper(id) != 0;
+        return upperBounds[id] != 0;
     }
 
     private Bounds createBounds(int id) {
-        return new Bounds(sums.keys.getKey(id), getEstimate(id), sums.getLower(id), getUpper(id), offsetSums[id]);
+        long offsetSum = estimates[id] - sums.getEstimate(id);
+        return new Bounds(sums.keys.getKey(id), estimates[id], lowerBounds[id], upperBounds[id], offsetSum);
     }
 
-    /** The value of an unused id is 0. */
-    private long findKthLargest(int k, IntToLongFunction values) {
+    /** No value exceeds its limit in {@code maxValues}, so few are computed. */
+    private long findKthLargest(int k, long[] maxValues, IntToLongFunction values) {
         LongHeapPriorityQueue largest = new LongHeapPriorityQueue(new long[k]);
-        for (int id = 0; id < offsetSums.length; id++) {
-            long value = values.applyAsLong(id);
-            if (value > largest.firstLong()) {
+        long kthValue = 0;
+        for (int id = 0; id < idLimit; id++) {
+            long value = maxValues[id] > kthValue ? values.applyAsLong(id) : 0;
+            if (value > kthValue) {
                 largest.dequeueLong();
                 largest.enqueue(value);
+                kthValue = largest.firstLong();
             }
         }
-        return largest.firstLong();
+        return kthValue;
     }
 
     private void addHolder(CertificateTable.Site site) {
@@ -164,12 +188,14 @@ final class KeyBounds {
     }
 
     private void addOffsetsToTrackedKeys() {
-        for (int id = 0; id < offsetSums.length; id++) {
+        for (int id = 0; id < idLimit; id++) {
             DormantKey dormant = sums.hasEntries(id) ? dormantKeys.find(sums.keys.getKey(id)) : null;
             if (dormant != null && dormant.holders().intersects(countedSites)) {
-                offsetSums[id] = dormantKeys.getTotalWithout(dormant, excludedSites);
-                adjustmentSums[id] =
-                        getAdjustment(dormant.holders()) + sums.getBorderDeficit(sums.keys.findLocatorId(id));
+                long offsetSum = dormantKeys.getTotalWithout(dormant, excludedSites);
+                estimates[id] += offsetSum;
+                upperBounds[id] += offsetSum
+                        + getAdjustment(dormant.holders())
+                        + sums.getBorderDeficit(sums.keys.findLocatorId(id));
             }
         }
     }
@@ -207,18 +233,18 @@ final class KeyBounds {
 
     /** The entries of its locator can lift a dormant key of any total, so the order of the groups does not find these. */
     private void addDormantKeysOfLocators(Queue<Bounds> highest, int limit) {
-        for (int id = 0; id < offsetSums.length; id++) {
+        for (int id = 0; id < idLimit; id++) {
             if (!sums.hasEntries(id) || !sums.keys.isLocator(id)) {
                 continue;
             }
             for (DormantKey dormant : dormantKeys.findByLocator(sums.keys.getKey(id))) {
                 if (dormant.holders().intersects(countedSites) && !sums.hasEntries(sums.keys.findId(dormant.key()))) {
                     long total = dormantKeys.getTotalWithout(dormant, excludedSites);
-                    long upper = getUpper(id) + sums.getBorderDeficit(id) + total + getAdjustment(dormant.holders());
+                    long upper = upperBounds[id] + sums.getBorderDeficit(id) + total + getAdjustment(dormant.holders());
                     addIfAmongFirst(
                             highest,
                             limit,
-                            new Bounds(dormant.key(), getEstimate(id) + total, 0, upper, total),
+                            new Bounds(dormant.key(), estimates[id] + total, 0, upper, total),
                             BY_UPPER_BOUND);
                 }
             }

@@ -37,9 +37,12 @@ public final class Verifier {
             Comparator.comparingLong(Bounds::estimate).reversed();
     private final DormantKeys dormantKeys;
     private final CertificateTable table;
+    private final KeyBounds.Buffers buffers = new KeyBounds.Buffers();
 
     /** The sums of the current verification. */
     private EntrySums sums;
+
+    private int keyCount;
 
     /** In that verification, the best position that a key can have if no site tracks it. */
     private Position untracked = new Position(0, null);
@@ -109,6 +112,7 @@ public final class Verifier {
             boolean includesUnreachable, DormantKeys offsets, int k, boolean requireExactCounts) {
         List<CertificateTable.Site> sites = table.getSelectedSites(includesUnreachable);
         sums = table.computeSums(includesUnreachable);
+        keyCount = sums.countKeys();
         untracked = new Position(0, null);
         boolean limitReached = sums.hasKeyAbove(MAX_KEY_SUM);
         // Unlike the limit, this ends when the sites have sent their largest keys.
@@ -122,9 +126,9 @@ public final class Verifier {
         }
         if (limitReached || areBordersTooHigh) {
             return new VerificationResult(
-                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.countKeys(), limitReached);
+                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, keyCount, limitReached);
         }
-        KeyBounds keys = new KeyBounds(sites, sums, offsets, untracked.count(), k);
+        KeyBounds keys = new KeyBounds(sites, sums, offsets, untracked.count(), k, buffers);
         List<Bounds> leaders = keys.findLeaders(k);
         int aboveBorderCount = (int) leaders.stream()
                 .filter(bounds -> precedesUntracked(bounds.estimate(), bounds))
@@ -135,8 +139,7 @@ public final class Verifier {
         VerificationResult aboveBorder = aboveBorderCount == 0
                 ? null
                 : verifyOrder(keys, leaders.subList(0, aboveBorderCount), aboveBorderCount, requireExactCounts);
-        return new VerificationResult(
-                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.countKeys(), false);
+        return new VerificationResult(k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, keyCount, false);
     }
 
     private void addBorder(long border, @Nullable Key tieKey) {
@@ -198,7 +201,7 @@ public final class Verifier {
         int prefixLength =
                 unproved.isEmpty() ? rankCount : findPrefixLength(candidates, rankCount, threshold, requireExactCounts);
         return new VerificationResult(
-                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.countKeys(), false);
+                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, keyCount, false);
     }
 
     /**
