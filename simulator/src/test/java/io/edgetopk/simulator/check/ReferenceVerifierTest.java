@@ -60,6 +60,54 @@ final class ReferenceVerifierTest {
         assertThat(provedCount).as("both verdicts are common").isBetween(STEP_COUNT / 10, STEP_COUNT * 9 / 10);
     }
 
+    /** Each step replaces or reselects enough entries for several shards, by subtraction in every second one. */
+    @Test
+    void sumsOfParallelShardsAgreeWithTheReference() {
+        var verifier = new Verifier(dormantKeys, LOCATORS);
+        Map<String, Certificate> certificates = new HashMap<>();
+        int siteCount = 600;
+        List<Integer> shardCounts = new ArrayList<>();
+        for (int step = 0; step < 4; step++) {
+            for (int site = 0; site < (step % 2 == 0 ? siteCount : siteCount / 4); site++) {
+                certificates.put("s" + site, drawLargeCertificate());
+                verifier.putCertificate("s" + site, certificates.get("s" + site));
+            }
+            Map<String, Certificate> reachable = new HashMap<>(certificates);
+            List<String> unreachableIds = List.of("s" + step, "s" + (step + 100));
+            unreachableIds.forEach(reachable::remove);
+            verifier.selectSites(reachable.keySet(), unreachableIds);
+            verifier.updateSums(tasks -> {
+                shardCounts.add(tasks.size());
+                tasks.parallelStream().forEach(Runnable::run);
+            });
+            ReferenceVerifier.checkResult(
+                    new Verification(certificates, dormantKeys, LOCATORS, verifier.verify(3, false)), false);
+            ReferenceVerifier.checkResult(
+                    new Verification(reachable, dormantKeys, LOCATORS, verifier.verifyReachable(3, false)), false);
+        }
+        assertThat(shardCounts).allMatch(shardCount -> shardCount > 1);
+    }
+
+    private Certificate drawLargeCertificate() {
+        List<Entry> entries = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            if (random.nextInt(20) > 0 || index < 10) {
+                Key key = index % 100 == 50 ? Key.ofLocator(index / 100) : Key.of("key-" + index);
+                entries.add(drawEntry(entries.size(), key, TOTAL / (index + 2) + random.nextInt(10)));
+            }
+        }
+        return new Certificate(
+                Coverage.createAllTime(TOTAL),
+                TOTAL / 10,
+                0,
+                1,
+                new Limits(0, 1000, /* holdCut= */ false),
+                new Backlog(random.nextInt(100), null, 0, /* growing= */ false),
+                entries.size(),
+                entries,
+                0);
+    }
+
     /** Counts are multiples of a few steps, so that ties with each other and with the borders are common. */
     private Certificate drawCertificate(String siteId) {
         List<Entry> entries = new ArrayList<>();

@@ -76,6 +76,42 @@ final class BulkQueueTest {
         assertThat(verifiedAtMs).containsExactly(1500L, 3000L);
     }
 
+    @Test
+    void backlogOfRoutineReportsMakesNoRankingDue() {
+        var unused = commitBatch();
+        IntStream.range(0, 501)
+                .forEach(index -> batcher.add(createReport("s" + index, RankingCatalog.BUILT_IN_ID, 3000)));
+        batcher.verifyBy(RankingCatalog.BUILT_IN_ID, 300);
+
+        assertThat(proposeBatch(100, 100).orElseThrow().scheduledRankingIds()).isEmpty();
+        assertThat(proposeBatch(200, 200).orElseThrow().scheduledRankingIds()).isEmpty();
+        assertThat(proposeBatch(299, 299)).isEmpty();
+        assertThat(proposeBatch(300, 300).orElseThrow().scheduledRankingIds())
+                .containsExactly(RankingCatalog.BUILT_IN_ID);
+    }
+
+    @Test
+    void verificationWaitsForTheFramesThatArrivedBeforeItsDeadline() {
+        var unused = commitBatch();
+        batcher.verifyBy(RankingCatalog.BUILT_IN_ID, 300);
+
+        assertThat(proposeBatch(900, 299)).isEmpty();
+        assertThat(proposeBatch(900, 300).orElseThrow().scheduledRankingIds())
+                .containsExactly(RankingCatalog.BUILT_IN_ID);
+    }
+
+    /** Returns the batch that is due, and commits it. */
+    private Optional<Command.Batch> proposeBatch(long nowMs, long readUntilMs) {
+        Output output = Output.create();
+        batcher.runDueWork(nowMs, readUntilMs, output);
+        if (output.proposals().isEmpty()) {
+            return Optional.empty();
+        }
+        var unused = commitBatch();
+        return Optional.of(
+                (Command.Batch) CommandCodec.decode(output.proposals().get(0).command()));
+    }
+
     /** Each fills a batch. */
     private void addBulkReport(String siteId, int rankingId) {
         addBulkReport(siteId, rankingId, 600_000);

@@ -20,6 +20,15 @@ class TickScheduleTest {
     }
 
     @Test
+    void tickIsLongerThanTheLatencyOfABacklogOfFastCommits() {
+        schedule.addCommitSample(200, 1400);
+        schedule.addCommitSample(200, 1600);
+        schedule.addCommitSample(15, 15);
+        schedule.adaptTo(100);
+        assertThat(schedule.getTickMs()).isEqualTo(1500);
+    }
+
+    @Test
     void stallThatHasEndedDoesNotLengthenTheTick() {
         schedule.addCommitSample(3900, 3900);
         schedule.addCommitSample(15, 15);
