@@ -223,9 +223,16 @@ final class CertificateEditor {
     /** Returns a mutable map with the handle of each of {@code keys}, which is {@link #NO_HANDLE} without an entry. */
     private Map<Key, Integer> findHandles(List<Key> keys) {
         Map<Key, Integer> handles = new HashMap<>();
-        keys.forEach(key -> handles.put(key, NO_HANDLE));
+        // A bit for each hash code spares most entries the lookup.
+        long[] filter = new long[Integer.highestOneBit(keys.size() | 1)];
+        for (Key key : keys) {
+            handles.put(key, NO_HANDLE);
+            filter[key.hashCode() >>> 6 & (filter.length - 1)] |= 1L << key.hashCode();
+        }
         for (int index = 0; !keys.isEmpty() && index < entries.size(); index++) {
-            if (handles.containsKey(entries.getKey(index))) {
+            int hash = entries.getKey(index).hashCode();
+            if ((filter[hash >>> 6 & (filter.length - 1)] & 1L << hash) != 0
+                    && handles.containsKey(entries.getKey(index))) {
                 handles.put(entries.getKey(index), entries.get(index).handle());
             }
         }

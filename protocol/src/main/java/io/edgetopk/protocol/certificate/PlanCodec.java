@@ -61,6 +61,11 @@ public final class PlanCodec {
         return startEditing(base, plans, interner, RowPool.NONE).getDraft();
     }
 
+    /** Like {@link #adopt}, with rows from {@code pool}. The result has one reference to its entries. */
+    public static Certificate adoptInPool(Certificate base, List<Payload> plans, RowPool pool) {
+        return startEditing(base, plans, UnaryOperator.identity(), pool).finish();
+    }
+
     /** Like {@link #adopt}, for a caller that continues with the report. */
     static CertificateEditor startEditing(
             Certificate base, List<Payload> plans, UnaryOperator<Key> interner, RowPool pool) {

@@ -156,6 +156,11 @@ public final class Batcher {
         return bulkReports.hasReports(rankingId) || queuedCounts.containsKey(rankingId);
     }
 
+    /** Returns true if the last batch could not take all routine updates, so that the state is not the latest that has arrived. */
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     /** Call after each entry is applied. */
     void handleApplied() {
         expiryMs = state.getTerm() == term ? state.rankings.getNextExpiryMs() : Long.MAX_VALUE;

@@ -468,10 +468,10 @@ public final class Leader {
     }
 
     private void startTickIfDue(long nowMs, Output output) {
-        if (getReadTimeMs(nowMs) < schedule.getNextTickMs()) {
+        if (nowMs < schedule.getNextTickMs()) {
             return;
         }
-        schedule.advance(getReadTimeMs(nowMs));
+        schedule.advance(nowMs, queueDelayMs);
         areSchedulesDue = true;
         sessions.values().stream()
                 .flatMapToLong(session -> session.getRoundTripMs().stream())

@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
@@ -44,7 +45,7 @@ final class PlanDispatcher {
         }
     }
 
-    /** One site's plans for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
+    /** One site's first plans or those for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
     private static final class SitePlans implements Runnable {
         final Session session;
         final Output output = Output.create();
@@ -52,10 +53,12 @@ final class PlanDispatcher {
         final BitSet planned = new BitSet();
 
         final BitSet incomplete = new BitSet();
+        private final List<Runnable> firstPlanTasks;
         private final List<PlannerRun> runs;
         private final long nowMs;
 
-        SitePlans(Session session, List<PlannerRun> runs, long nowMs) {
+        SitePlans(Session session, List<Runnable> firstPlanTasks, List<PlannerRun> runs, long nowMs) {
+            this.firstPlanTasks = firstPlanTasks;
             this.session = session;
             this.runs = runs;
             this.nowMs = nowMs;
@@ -63,6 +66,7 @@ final class PlanDispatcher {
 
         @Override
         public void run() {
+            firstPlanTasks.forEach(Runnable::run);
             for (int index = 0; index < runs.size(); index++) {
                 RankingLeader ranking = runs.get(index).ranking;
                 if (session.hasRanking(ranking.state.id)) {
@@ -186,7 +190,9 @@ final class PlanDispatcher {
             ranking.planner.handleCommitted(nowMs);
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
+            if (!awaitsFirstSession
+                    && !batcher.hasBacklog()
+                    && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
                 if (ranking.planner.canKeepInheritedRules()
                         && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
                     ranking.markChanged();
@@ -221,20 +227,17 @@ final class PlanDispatcher {
                     .map(ranking -> requestFirstReport(session, ranking, nowMs))
                     .toList());
         }
-        runner.runAll(planTasks.stream()
-                .<Runnable>map(tasks -> () -> tasks.forEach(Runnable::run))
-                .toList());
+        runSiteTasks(
+                IntStream.range(0, sessions.size())
+                        .mapToObj(index -> new SitePlans(sessions.get(index), planTasks.get(index), List.of(), nowMs))
+                        .toList(),
+                output);
         for (Session session : sessions) {
             rankings.values().stream()
                     .filter(ranking -> session.hasRanking(ranking.state.id))
                     .forEach(ranking -> recordIncompletePlan(session, ranking));
             awaitReports(session, nowMs);
         }
-        runSiteTasks(
-                sessions.stream()
-                        .map(session -> new SitePlans(session, List.of(), nowMs))
-                        .toList(),
-                output);
     }
 
     /** Makes every ranking wait for the site's report of a tick that began at {@code startMs}. */
@@ -258,7 +261,7 @@ final class PlanDispatcher {
             nextSendMs = Long.MAX_VALUE;
             runSiteTasks(
                     waiting.stream()
-                            .map(session -> new SitePlans(session, List.of(), nowMs))
+                            .map(session -> new SitePlans(session, List.of(), List.of(), nowMs))
                             .toList(),
                     output);
         }
@@ -359,7 +362,7 @@ final class PlanDispatcher {
             return;
         }
         List<SitePlans> sites = sessions.stream()
-                .map(session -> new SitePlans(session, runs, nowMs))
+                .map(session -> new SitePlans(session, List.of(), runs, nowMs))
                 .toList();
         runSiteTasks(sites, output);
         for (int index = 0; index < runs.size(); index++) {

@@ -5,6 +5,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.Plan;
 import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.message.Message.StreamId;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The plans of one ranking in one session, from when they are sent until a committed certificate includes them. */
@@ -26,6 +26,7 @@ final class PlanStream {
     private final StreamId streamId;
 
     private final int keyByteBudget;
+    private final RowPool rowPool;
 
     /** The plans that the committed certificate does not include yet, as they were sent. */
     private final List<Payload> plans = new ArrayList<>();
@@ -47,7 +48,8 @@ final class PlanStream {
      *
      * @param keyByteBudget a plan has about this many bytes of new keys at most
      */
-    PlanStream(StreamId streamId, Supplier<Certificate> base, int keyByteBudget) {
+    PlanStream(StreamId streamId, Supplier<Certificate> base, int keyByteBudget, RowPool rowPool) {
+        this.rowPool = rowPool;
         this.streamId = streamId;
 
         this.keyByteBudget = keyByteBudget;
@@ -137,14 +139,11 @@ final class PlanStream {
         return emptyComparison == null ? Optional.of(addPlan(plan)) : Optional.empty();
     }
 
-    /** Returns the committed certificate with the rules of all plans that have been sent. */
-    private Certificate createDraft() {
-        return PlanCodec.adopt(committed.get(), plans, UnaryOperator.identity());
-    }
-
     private Plan computePlan(RankingPlanner.Decision decision) {
-        PlanBuilder.Delta delta = decision.builder()
-                .computeDelta(createDraft(), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+        Certificate draft = PlanCodec.adoptInPool(committed.get(), plans, rowPool);
+        PlanBuilder.Delta delta =
+                decision.builder().computeDelta(draft, decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+        draft.releaseEntries();
         planIncomplete = !delta.complete() || decision.isAdditive();
         return decision.isAdditive() ? delta.plan().retainWatchRules() : delta.plan();
     }

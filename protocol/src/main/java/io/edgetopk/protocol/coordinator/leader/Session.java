@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
@@ -74,6 +75,7 @@ final class Session {
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private final ReportKeyDecoder keyDecoder;
     private final PlanSender planSender;
+    private final RowPool rowPool;
 
     /** By index. It keeps a deleted ranking for as long as the replicated state can decode its reports. */
     private final Int2ObjectMap<RankingChannel> channels = new Int2ObjectOpenHashMap<>();
@@ -96,6 +98,7 @@ final class Session {
         this.link = link;
         this.number = number;
         term = state.getTerm();
+        rowPool = state.rowPool;
         generation = site.getGeneration();
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
@@ -341,7 +344,8 @@ final class Session {
         boolean continuesStream = site.isContinuedBy(streamId);
         Certificate base = continuesStream ? site.getCertificate() : Certificate.EMPTY;
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
-        PlanStream plans = new PlanStream(streamId, continuesStream ? site::getCertificate : () -> base, keyByteBudget);
+        PlanStream plans =
+                new PlanStream(streamId, continuesStream ? site::getCertificate : () -> base, keyByteBudget, rowPool);
         RankingChannel channel =
                 new RankingChannel(nextIndex++, rankingId, streamId, plans, continuesStream ? site.getSequence() : 0);
         channels.put(channel.index, channel);

@@ -60,20 +60,40 @@ final class TickSchedule {
     /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
     private static final long EPOCH_TOLERANCE_MS = 100;
 
+    /** The last two values of a measure of the load. A single high one is a stall or a burst, which a longer tick would only prolong. */
+    private static final class Samples {
+        private long last;
+        private long previous;
+
+        void add(long value) {
+            previous = last;
+            last = value;
+        }
+
+        long getMin() {
+            return Math.min(previous, last);
+        }
+    }
+
     private final int electionTimeoutMs;
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
-    private int loadedTickMs = MIN_TICK_MS;
+
     private int shortTickCount;
     private double commitMs;
 
-    private long lastLatencyMs;
+    /** The durations of the last two commits. */
+    private final Samples commitsMs = new Samples();
 
-    /** The longest latency that two consecutive batches of this tick have had. A single one is a stall, which a longer tick would only prolong. */
-    private long sustainedLatencyMs;
+    /** At the start of the last two ticks: how long the frames had waited for the leader. */
+    private final Samples queueDelaysMs = new Samples();
 
-    private boolean hasLatencySample;
+    /** In the last two ticks with a commit: the longest time from the arrival of a batch's last report to its publication. */
+    private final Samples latenciesMs = new Samples();
+
+    /** That of this tick so far, or -1. */
+    private long maxLatencyMs = -1;
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
@@ -99,8 +119,13 @@ final class TickSchedule {
         return Math.min(roundTripMs, MAX_AWAITED_ROUND_TRIP_MS) + REPORT_GRACE_MS;
     }
 
-    /** Starts the latest tick that is due. */
-    void advance(long nowMs) {
+    /** Starts the latest tick that is due, for a leader that is {@code queueDelayMs} behind with the frames. */
+    void advance(long nowMs, long queueDelayMs) {
+        queueDelaysMs.add(queueDelayMs);
+        if (maxLatencyMs >= 0) {
+            latenciesMs.add(maxLatencyMs);
+            maxLatencyMs = -1;
+        }
         currentTickMs += (nowMs - currentTickMs) / tickMs * tickMs;
     }
 
@@ -113,7 +138,7 @@ final class TickSchedule {
                 - electionTimeoutMs
                 - VOTING_MS
                 - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
-        int minTickMs = takeMinTickMs();
+        int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
             tickMs -= TICK_STEP_MS;
@@ -126,16 +151,15 @@ final class TickSchedule {
 
     /** Replaces {@link #adaptTo} while no site has a round trip. A new session takes four ticks to measure one. */
     void adaptToLoad() {
-        int minTickMs = takeMinTickMs();
+        int minTickMs = getMinTickMs();
         tickMs = tickMs > MAX_TICK_MS ? minTickMs : Math.max(tickMs, minTickMs);
     }
 
     /** Records how long a batch took until it was verified: from its proposal, and from the arrival of its last report. */
     void addCommitSample(long durationMs, long latencyMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
-        sustainedLatencyMs = Math.max(sustainedLatencyMs, Math.min(lastLatencyMs, latencyMs));
-        lastLatencyMs = latencyMs;
-        hasLatencySample = true;
+        commitsMs.add(durationMs);
+        maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {
@@ -156,15 +180,10 @@ final class TickSchedule {
         return Math.max(MIN_LATE_DELAY_MS, Math.min((long) commitMs, getReportTimeoutMs()));
     }
 
-    /** Returns the tick that the last one's load needs. A tick without a commit has the load of the one before. */
-    private int takeMinTickMs() {
-        if (hasLatencySample) {
-            long neededMs = (sustainedLatencyMs / TICK_STEP_MS + 1) * TICK_STEP_MS;
-            loadedTickMs = (int) Math.max(MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, neededMs));
-        }
-        sustainedLatencyMs = 0;
-        hasLatencySample = false;
-        return loadedTickMs;
+    private int getMinTickMs() {
+        long loadMs = Math.max(commitsMs.getMin(), Math.max(queueDelaysMs.getMin(), latenciesMs.getMin()));
+        return (int)
+                Math.max(MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (loadMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
     }
 
     private boolean canGrowWithin(double availableMs) {

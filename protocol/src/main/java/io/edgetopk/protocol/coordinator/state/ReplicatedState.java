@@ -61,7 +61,7 @@ public final class ReplicatedState {
     long monotonicMs;
     long batchNumber;
     /** Not part of a snapshot. */
-    final RowPool rowPool = new RowPool();
+    public final RowPool rowPool = new RowPool();
 
     final ClusterClock clock = new ClusterClock();
     PeriodLedger periods = PeriodLedger.EMPTY;

@@ -10,6 +10,7 @@ import io.edgetopk.protocol.certificate.CertificateDiff;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.Plan;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.message.Message.StreamId;
 import io.edgetopk.protocol.planner.PlanBuilder;
@@ -38,7 +39,7 @@ class PlanStreamTest {
                 List.of(new CertificateDiff.AddedKey(TRACKED_KEY, 10, false)),
                 List.of(),
                 List.of()));
-        PlanStream stream = new PlanStream(new StreamId(1, 1), () -> certificate, 1000);
+        PlanStream stream = new PlanStream(new StreamId(1, 1), () -> certificate, 1000, RowPool.NONE);
         Targets.Target exact = new Targets.Target(SlackLevel.EXACT, null, 0);
         PlanBuilder builder = new PlanBuilder(
                 new Targets(LIMITS, Map.of(TRACKED_KEY, exact, NEW_KEY, exact), Map.of()),

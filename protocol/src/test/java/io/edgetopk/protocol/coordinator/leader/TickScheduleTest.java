@@ -20,12 +20,23 @@ class TickScheduleTest {
     }
 
     @Test
-    void tickIsLongerThanTheLatencyOfABacklogOfFastCommits() {
-        schedule.addCommitSample(200, 1400);
-        schedule.addCommitSample(200, 1600);
-        schedule.addCommitSample(15, 15);
-        schedule.adaptTo(100);
-        assertThat(schedule.getTickMs()).isEqualTo(1500);
+    void tickIsLongerThanTheLatencyOfABacklogThatLastsForTwoTicks() {
+        for (int expectedTickMs : new int[] {1000, 1500}) {
+            schedule.addCommitSample(200, 1400);
+            schedule.addCommitSample(15, 15);
+            schedule.advance(schedule.getNextTickMs(), 0);
+            schedule.adaptTo(100);
+            assertThat(schedule.getTickMs()).isEqualTo(expectedTickMs);
+        }
+    }
+
+    @Test
+    void tickIsLongerThanTheDelayOfUnreadFramesBeforeAnyCommit() {
+        for (int expectedTickMs : new int[] {1000, 2250}) {
+            schedule.advance(schedule.getNextTickMs(), 2000);
+            schedule.adaptToLoad();
+            assertThat(schedule.getTickMs()).isEqualTo(expectedTickMs);
+        }
     }
 
     @Test
