@@ -9,14 +9,18 @@ import io.edgetopk.coordinator.http.QueryParameters;
 import io.edgetopk.coordinator.http.RankingRouter;
 import io.edgetopk.coordinator.state.AppliedState;
 import io.edgetopk.coordinator.state.PublishedRanking;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.SiteEntry;
 import io.edgetopk.transport.http.HttpException;
 import io.edgetopk.transport.http.Request;
 import io.edgetopk.transport.http.Response;
 import io.edgetopk.transport.http.Router;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current answers over HTTP. */
@@ -25,16 +29,18 @@ public final class ReadApi {
 
     private final RankingRouter router;
     private final StreamHub streams;
+    private final Supplier<RankingCatalog> catalog;
 
-    public ReadApi(RankingRouter router, StreamHub streams) {
+    public ReadApi(RankingRouter router, StreamHub streams, Supplier<RankingCatalog> catalog) {
+        this.catalog = catalog;
         this.router = router;
         this.streams = streams;
     }
 
     public void addRoutes() {
-        router.addRoute("/v1/rankings", List.of(), this::listRankings);
+        router.addListingRoute("/v1/rankings", List.of(), ReadApi::listRankings);
         router.addRoute("/v1/sites", List.of(), this::listSites);
-        router.addRoute("/metrics/rankings", List.of("limit", "ranking"), this::scrapeKeys);
+        router.addListingRoute("/metrics/rankings", List.of("limit", "ranking"), ReadApi::scrapeKeys);
         router.addRankingRoute("", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::answer));
         router.addRankingRoute(
                 "/reachable", ANSWER_PARAMETERS, request -> serveAnswer(request, PublishedRanking::reachableAnswer));
@@ -55,12 +61,11 @@ public final class ReadApi {
                 request -> openStream(request, selectCurrentAnswer(request)));
     }
 
-    private CompletableFuture<Response> listRankings(Request request) {
-        return router.readCounts(request)
-                .thenApply(state -> new RankingList(state.rankings().values().stream()
+    private static Function<AppliedState, Response> listRankings(Request request) {
+        return state -> new EncodedJson(new RankingList(state.rankings().values().stream()
                         .map(PublishedRanking::createSummary)
                         .toList()))
-                .thenApply(list -> new EncodedJson(list).getResponse(request));
+                .getResponse(request);
     }
 
     /** It has no counts, so it shows the missing sites while the answers are withheld. */
@@ -71,18 +76,23 @@ public final class ReadApi {
                                 site.id(),
                                 site.labels(),
                                 TopK.SiteState.valueOf(site.state().name()),
-                                site.reachable()))
+                                site.reachable(),
+                                findRevocationTime(site.id())))
                         .toList()))
                 .thenApply(list -> new EncodedJson(list).getResponse(request));
     }
 
-    private CompletableFuture<Response> scrapeKeys(Request request) {
+    private @Nullable Instant findRevocationTime(String siteId) {
+        long timeMs = catalog.get().getRevokedBeforeMs(siteId);
+        return timeMs == SiteEntry.NOT_REVOKED ? null : Instant.ofEpochMilli(timeMs);
+    }
+
+    private static Function<AppliedState, Response> scrapeKeys(Request request) {
         int limit = QueryParameters.getLimit(request);
         List<String> names = request.getQueryParameter("ranking")
                 .map(text -> List.of(text.split(",", -1)))
                 .orElse(null);
-        return router.readCounts(request)
-                .thenApply(state -> Router.createScrapeResponse(KeyMetrics.createMetrics(state, names, limit)));
+        return state -> Router.createScrapeResponse(KeyMetrics.createMetrics(state, names, limit));
     }
 
     private static Function<PublishedRanking, @Nullable PublishedAnswer> selectCurrentAnswer(Request request) {

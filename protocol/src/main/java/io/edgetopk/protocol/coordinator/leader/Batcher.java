@@ -35,6 +35,9 @@ public final class Batcher {
 
     private static final long RETRY_DELAY_MS = 50;
 
+    /** Thousands of sites become stale at as many times. A read does not wait for this, because it commits a barrier. */
+    private static final long MIN_EXPIRY_INTERVAL_MS = 50;
+
     /** A backlog defers verification for at most this long. */
     private static final long MAX_DEFERRAL_MS = 1500;
 
@@ -79,6 +82,8 @@ public final class Batcher {
 
     /** When a stale flag is due to change. */
     private long expiryMs = Long.MAX_VALUE;
+
+ private long earliestExpiryMs = Long.MIN_VALUE;
 
     /** True if the last batch has left updates in the queue. */
     private boolean hasBacklog;
@@ -163,7 +168,7 @@ public final class Batcher {
 
     /** Call after each entry is applied. */
     void handleApplied() {
-        expiryMs = state.getTerm() == term ? state.rankings.getNextExpiryMs() : Long.MAX_VALUE;
+        expiryMs = state.getTerm() == term ? Math.max(state.rankings.getNextExpiryMs(), earliestExpiryMs) : Long.MAX_VALUE;
     }
 
     boolean isStalled() {
@@ -184,6 +189,7 @@ public final class Batcher {
     void runDueWork(long nowMs, long readUntilMs, Output output) {
         if (inFlight == null && (isProposalDue(readUntilMs) || nowMs >= expiryMs)) {
             proposedAtMs = nowMs;
+ earliestExpiryMs = nowMs >= expiryMs ? nowMs + MIN_EXPIRY_INTERVAL_MS : earliestExpiryMs;
             inFlight = takeBatch(readUntilMs, output);
         } else if (inFlight == null || nowMs < retryAtMs) {
             return;

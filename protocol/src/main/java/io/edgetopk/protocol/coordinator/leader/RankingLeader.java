@@ -51,6 +51,10 @@ final class RankingLeader {
     private boolean isCollectingExtraCuts;
 
     private long earliestRunMs = Long.MIN_VALUE;
+
+ /** True if the last run found the order proved. The first round after it does not pause. */
+ private boolean wasProved;
+
     private int maxMissingReplies;
     private long awaitDeadlineMs = Long.MIN_VALUE;
     private long roundDeadlineMs = Long.MIN_VALUE;
@@ -147,13 +151,13 @@ final class RankingLeader {
                         && batcher.hasQueuedReports(state.id))
                 || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
-        if (!isDue) {
-            return false;
-        } else if (nowMs < earliestRunMs) {
+        boolean isProved = state.getReachableScope().result().isProved();
+        if (!isDue) { return false; } else if (nowMs < earliestRunMs && (isProved || !wasProved)) {
             batcher.verifyBy(state.id, earliestRunMs);
             return false;
         }
         hasChanged = false;
+ wasProved = isProved;
         isCollectingExtraCuts = false;
         long pauseCount = (long) state.sites.size() * rankingCount / CERTIFICATES_PER_PAUSE;
         earliestRunMs = nowMs + Math.min(MAX_PAUSE_MS, pauseCount * PAUSE_MS);
