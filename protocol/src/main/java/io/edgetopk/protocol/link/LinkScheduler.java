@@ -62,6 +62,9 @@ public final class LinkScheduler<T> {
         int queuedCount;
         final Deque<Integer> inFlightByteCounts = new ArrayDeque<>();
         long finishTag;
+
+        /** True if its last part is here only to follow an earlier one. */
+        boolean isDraining;
     }
 
     private final double linkBytesPerSecond;
@@ -111,7 +114,11 @@ public final class LinkScheduler<T> {
             priority = earlier.channel() == channel ? Math.max(priority, earlier.priority()) : priority;
         }
         routineParts.add(new Waiting<>(channel, part, byteCount, priority, partCount++));
-        if (isBulk || byteCount > getMaxRoutinePartBytes() || bulkChannels.containsKey(channel)) {
+        BulkChannel existing = bulkChannels.get(channel);
+        if (existing != null) {
+            existing.isDraining = !isBulk;
+        }
+        if (isBulk || byteCount > getMaxRoutinePartBytes() || existing != null) {
             moveToBulkLane(channel);
         }
     }
@@ -181,10 +188,14 @@ public final class LinkScheduler<T> {
         }
     }
 
-    /** Returns true if a ranking's next part would only wait behind its earlier ones, at either end, and be old when it is used. */
+    /**
+     * Returns true if a ranking's next part would only wait behind its earlier ones, at either end, and be old when it is used. A ranking
+     * without further keys waits until it can return to the routine lane, which it never would while acknowledgements take over a tick.
+     */
     public boolean isChannelFull(int channelId) {
         BulkChannel channel = bulkChannels.get(channelId);
-        return channel != null && channel.queuedCount + channel.inFlightByteCounts.size() >= MAX_CHANNEL_PARTS;
+        return channel != null
+                && (channel.isDraining || channel.queuedCount + channel.inFlightByteCounts.size() >= MAX_CHANNEL_PARTS);
     }
 
     public boolean hasAllBulkArrived() {

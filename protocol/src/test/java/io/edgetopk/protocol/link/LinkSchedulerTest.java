@@ -12,6 +12,22 @@ class LinkSchedulerTest {
     private final LinkScheduler<Integer> scheduler = new LinkScheduler<>(10_000);
 
     @Test
+    void rankingWithoutFurtherKeysReturnsToTheRoutineLaneHoweverLateItsAcknowledgements() {
+        var link = new LinkScheduler<String>(32_000);
+        link.addPart(1, 0, "keys", 2000, /* isBulk= */ true);
+        link.sendBulkParts(0, part -> 2000);
+        link.addPart(1, 0, "second tick", 100, /* isBulk= */ false);
+        link.sendBulkParts(1000, part -> 100);
+
+        link.handleBulkReceived(1);
+        assertThat(link.isChannelFull(1)).isTrue();
+        link.handleBulkReceived(1);
+        assertThat(link.isChannelFull(1)).isFalse();
+        link.addPart(1, 0, "later tick", 100, /* isBulk= */ false);
+        assertThat(link.takeRoutineParts(5000)).containsExactly("later tick");
+    }
+
+    @Test
     void smallPartGoesAtOnceWhileBulkWaits() {
         addPart(1, 8500);
         addPart(2, 8501);

@@ -83,7 +83,7 @@ public final class Batcher {
     /** When a stale flag is due to change. */
     private long expiryMs = Long.MAX_VALUE;
 
- private long earliestExpiryMs = Long.MIN_VALUE;
+    private long earliestExpiryMs = Long.MIN_VALUE;
 
     /** True if the last batch has left updates in the queue. */
     private boolean hasBacklog;
@@ -168,7 +168,8 @@ public final class Batcher {
 
     /** Call after each entry is applied. */
     void handleApplied() {
-        expiryMs = state.getTerm() == term ? Math.max(state.rankings.getNextExpiryMs(), earliestExpiryMs) : Long.MAX_VALUE;
+        expiryMs =
+                state.getTerm() == term ? Math.max(state.rankings.getNextExpiryMs(), earliestExpiryMs) : Long.MAX_VALUE;
     }
 
     boolean isStalled() {
@@ -189,7 +190,7 @@ public final class Batcher {
     void runDueWork(long nowMs, long readUntilMs, Output output) {
         if (inFlight == null && (isProposalDue(readUntilMs) || nowMs >= expiryMs)) {
             proposedAtMs = nowMs;
- earliestExpiryMs = nowMs >= expiryMs ? nowMs + MIN_EXPIRY_INTERVAL_MS : earliestExpiryMs;
+            earliestExpiryMs = nowMs >= expiryMs ? nowMs + MIN_EXPIRY_INTERVAL_MS : earliestExpiryMs;
             inFlight = takeBatch(readUntilMs, output);
         } else if (inFlight == null || nowMs < retryAtMs) {
             return;

@@ -52,8 +52,8 @@ final class RankingLeader {
 
     private long earliestRunMs = Long.MIN_VALUE;
 
- /** True if the last run found the order proved. The first round after it does not pause. */
- private boolean wasProved;
+    /** True if the last run found the order proved. The first round after it does not pause. */
+    private boolean wasProved;
 
     private int maxMissingReplies;
     private long awaitDeadlineMs = Long.MIN_VALUE;
@@ -152,12 +152,14 @@ final class RankingLeader {
                 || (nowMs < roundDeadlineMs && (!awaitedSites.isEmpty() || batcher.hasQueuedReports(state.id)));
         boolean isDue = hasChanged && !isRoundOpen && !state.needsVerification();
         boolean isProved = state.getReachableScope().result().isProved();
-        if (!isDue) { return false; } else if (nowMs < earliestRunMs && (isProved || !wasProved)) {
+        if (!isDue) {
+            return false;
+        } else if (nowMs < earliestRunMs && (isProved || !wasProved)) {
             batcher.verifyBy(state.id, earliestRunMs);
             return false;
         }
         hasChanged = false;
- wasProved = isProved;
+        wasProved = isProved;
         isCollectingExtraCuts = false;
         long pauseCount = (long) state.sites.size() * rankingCount / CERTIFICATES_PER_PAUSE;
         earliestRunMs = nowMs + Math.min(MAX_PAUSE_MS, pauseCount * PAUSE_MS);
