@@ -119,7 +119,7 @@ public final class SiteRegistry {
     /** Returns the sites of a rebuild's roster that have not connected. Each may be the only one that has saved a merge. */
     public List<SiteRecord> listUnconnected() {
         return awaitedIds.stream()
-                .map(sites::get)
+                .map(sitesById::get)
                 .filter(site -> site.lifecycle == SiteLifecycle.AWAITED)
                 .toList();
     }
