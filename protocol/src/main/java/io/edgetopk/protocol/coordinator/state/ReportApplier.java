@@ -299,7 +299,6 @@ final class ReportApplier {
 
     private void addBase(PendingReport report, int index) {
         NextCertificate next = report.certify.certificates().get(index);
-        RankingState ranking = report.rankings.get(index);
         StreamEnd end = findStreamEnd(report, index);
         if (end == null) {
             throw new MalformedDataException("ranking id=" + next.rankingId() + " no longer exists");
