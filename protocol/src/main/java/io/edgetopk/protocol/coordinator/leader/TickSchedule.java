@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.coordinator.leader;
 
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.TickSettings;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.message.Message.Schedule;
 
@@ -75,7 +76,7 @@ final class TickSchedule {
         }
     }
 
-    private final int electionTimeoutMs;
+    private final TickSettings settings;
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
@@ -97,8 +98,8 @@ final class TickSchedule {
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
-    TickSchedule(int electionTimeoutMs, long nowMs) {
-        this.electionTimeoutMs = electionTimeoutMs;
+    TickSchedule(TickSettings settings, long nowMs) {
+        this.settings = settings;
         currentTickMs = nowMs;
     }
 
@@ -135,9 +136,10 @@ final class TickSchedule {
         double marginMs = Math.max(MIN_MARGIN_MS, COMMITS_PER_PROOF * commitMs);
         double availableMs = Publication.MAX_FRESH_AGE_MS
                 - marginMs
-                - electionTimeoutMs
+                - settings.electionTimeoutMs()
                 - VOTING_MS
                 - ROUND_TRIPS_PER_FAILOVER * roundTripMs;
+        availableMs = settings.usesLongTick() ? Double.POSITIVE_INFINITY : availableMs;
         int minTickMs = getMinTickMs();
         tickMs = Math.max(tickMs, minTickMs);
         while (tickMs > minTickMs && tickMs > Math.min(availableMs, MAX_TICK_MS)) {
