@@ -22,7 +22,12 @@ class BusyLeaderTest {
         cluster.coordinator.setQueueDelayMs(1500);
 
         assertSitesStayReachable(cluster, 10_000);
-        assertThat(cluster.sent).noneMatch(sent -> sent.message() instanceof Message.Schedule);
+        // Each site is told once of the tick in which the leader can catch up, and no clock is corrected.
+        assertThat(cluster.sent.stream()
+                        .map(TestCluster.Sent::message)
+                        .filter(Message.Schedule.class::isInstance)
+                        .map(message -> ((Message.Schedule) message).tickMs()))
+                .containsExactly(1750, 1750);
         assertThat(cluster.lateSites).isNotEmpty().allMatch(late -> late.cause() == LateSite.Cause.COMMIT);
     }
 

@@ -161,11 +161,12 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
+        long queuedAtMs = MonotonicClock.getNowMs();
         return callAndWait(() -> {
             var stamp = new Stamp(term, monotonicMs, epochMs);
             long commitMs = System.currentTimeMillis() - epochMs;
             long startMs = MonotonicClock.getNowMs();
-            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), startMs);
+            runStep(nowMs -> protocol.handleCommitted(stamp, command, nowMs), queuedAtMs);
             checkNotFailed(); // runStep skips the command if another thread has just reported a failure.
             publishState(logIndex, stamp, Map.of());
             adoptionWaiters.completeWaiters(protocol);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Turns the plans of one session into frames, in the lanes that its {@link LinkScheduler} chooses. */
 final class PlanSender {
@@ -29,7 +30,7 @@ final class PlanSender {
 
     private final SiteLink link;
     private final long sessionNumber;
-    private final KeyNames names;
+    private final Supplier<KeyNames> names;
     private final LinkScheduler<Part> scheduler;
 
     /** The indexes of the rankings whose latest limits hold the cut. */
@@ -38,7 +39,7 @@ final class PlanSender {
     /** When the queries that were sent would have ended at their share of the link. */
     private double queriesEndMs = Double.NEGATIVE_INFINITY;
 
-    PlanSender(SiteLink link, long sessionNumber, KeyNames names) {
+    PlanSender(SiteLink link, long sessionNumber, Supplier<KeyNames> names) {
         this.link = link;
         this.sessionNumber = sessionNumber;
         this.names = names;
@@ -59,7 +60,7 @@ final class PlanSender {
                 rankingIndex,
                 rankingId,
                 plan,
-                plan.bytes().length + names.estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()),
+                plan.bytes().length + names.get().estimateByteCount(plan.keys(), scheduler.hasAllBulkArrived()),
                 PlanCodec.isUrgent(plan) || (wasHeld && !holdingIndexes.contains(rankingIndex)));
         scheduler.addPart(
                 rankingIndex,
@@ -121,7 +122,7 @@ final class PlanSender {
     private PlanUpdate createUpdate(List<Part> parts, Lane lane, long nowMs) {
         List<Key> keys =
                 parts.stream().flatMap(part -> part.plan().keys().stream()).toList();
-        byte[] keyNames = names.encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);
+        byte[] keyNames = names.get().encodeKeys(keys, lane, scheduler.hasAllBulkArrived(), nowMs);
         parts.forEach(part -> WireAccounting.addKeyNames(
                 part.rankingId(),
                 WireAccounting.Cause.KEY_NAME_DOWN,

@@ -10,7 +10,8 @@ import io.edgetopk.protocol.message.Message.Schedule;
  *
  * <p>The tick is the longest with which a leader's failure delays no event beyond 2 s. An event that just misses a cut waits
  * one tick, and its report is lost with the leader. The election, the report's way and its repetition follow, and their commits.
- * That also leaves time for two resolution rounds without a failure. The tick is never shorter than a commit, because an
+ * That also leaves time for two resolution rounds without a failure. The tick is never shorter than the time from a report's arrival to its
+ * publication, because an
  * overloaded leader would then fall further behind with each tick.
  */
 final class TickSchedule {
@@ -60,17 +61,40 @@ final class TickSchedule {
     /** A smaller change of the wall clock against the monotonic one is not worth a message to each site. */
     private static final long EPOCH_TOLERANCE_MS = 100;
 
+    /** The last two values of a measure of the load. A single high one is a stall or a burst, which a longer tick would only prolong. */
+    private static final class Samples {
+        private long last;
+        private long previous;
+
+        void add(long value) {
+            previous = last;
+            last = value;
+        }
+
+        long getMin() {
+            return Math.min(previous, last);
+        }
+    }
+
     private final TickSettings settings;
     private long epochOffsetMs;
     private long currentTickMs;
     private int tickMs = MIN_TICK_MS;
+
     private int shortTickCount;
     private double commitMs;
 
-    private long lastCommitMs;
+    /** The durations of the last two commits. */
+    private final Samples commitsMs = new Samples();
 
-    /** The shorter of the last two commits. A single slow one is a stall, which a longer tick would only prolong. */
-    private long sustainedCommitMs;
+    /** At the start of the last two ticks: how long the frames had waited for the leader. */
+    private final Samples queueDelaysMs = new Samples();
+
+    /** In the last two ticks with a commit: the longest time from the arrival of a batch's last report to its publication. */
+    private final Samples latenciesMs = new Samples();
+
+    /** That of this tick so far, or -1. */
+    private long maxLatencyMs = -1;
 
     private long roundTripMs = MAX_AWAITED_ROUND_TRIP_MS;
 
@@ -96,8 +120,13 @@ final class TickSchedule {
         return Math.min(roundTripMs, MAX_AWAITED_ROUND_TRIP_MS) + REPORT_GRACE_MS;
     }
 
-    /** Starts the latest tick that is due. */
-    void advance(long nowMs) {
+    /** Starts the latest tick that is due, for a leader that is {@code queueDelayMs} behind with the frames. */
+    void advance(long nowMs, long queueDelayMs) {
+        queueDelaysMs.add(queueDelayMs);
+        if (maxLatencyMs >= 0) {
+            latenciesMs.add(maxLatencyMs);
+            maxLatencyMs = -1;
+        }
         currentTickMs += (nowMs - currentTickMs) / tickMs * tickMs;
     }
 
@@ -123,17 +152,16 @@ final class TickSchedule {
     }
 
     /** Replaces {@link #adaptTo} while no site has a round trip. A new session takes four ticks to measure one. */
-    void shortenOverloadedTick() {
-        if (tickMs > MAX_TICK_MS) {
-            tickMs = Math.min(tickMs, getMinTickMs());
-        }
+    void adaptToLoad() {
+        int minTickMs = getMinTickMs();
+        tickMs = tickMs > MAX_TICK_MS ? minTickMs : Math.max(tickMs, minTickMs);
     }
 
-    /** Records how long a batch took from its proposal until it was verified. */
-    void addCommitSample(long durationMs) {
+    /** Records how long a batch took until it was verified: from its proposal, and from the arrival of its last report. */
+    void addCommitSample(long durationMs, long latencyMs) {
         commitMs += COMMIT_SMOOTHING * (durationMs - commitMs);
-        sustainedCommitMs = Math.min(lastCommitMs, durationMs);
-        lastCommitMs = durationMs;
+        commitsMs.add(durationMs);
+        maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
     }
 
     Schedule createMessage(long maxRewindMs, long nowMs) {
@@ -155,8 +183,9 @@ final class TickSchedule {
     }
 
     private int getMinTickMs() {
-        return (int) Math.max(
-                MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (sustainedCommitMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
+        long loadMs = Math.max(commitsMs.getMin(), Math.max(queueDelaysMs.getMin(), latenciesMs.getMin()));
+        return (int)
+                Math.max(MIN_TICK_MS, Math.min(MAX_OVERLOADED_TICK_MS, (loadMs / TICK_STEP_MS + 1) * TICK_STEP_MS));
     }
 
     private boolean canGrowWithin(double availableMs) {
