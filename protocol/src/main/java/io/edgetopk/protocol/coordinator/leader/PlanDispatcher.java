@@ -10,7 +10,6 @@ import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
-import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -173,15 +172,13 @@ final class PlanDispatcher {
                 Session session = sessions.get(certify.siteId());
                 for (NextCertificate next : certify.certificates()) {
                     certifiedIds.add(next.rankingId());
-                    RankingState ranking = next.adoptedPlans().isEmpty() ? null : registry.find(next.rankingId());
-                    if (session != null && ranking != null) {
-                        session.handleCommitted(ranking);
-                        if (session.hasRanking(ranking.id)) {
-                            getRanking(ranking.id)
-                                    .handleCommitted(
-                                            certify.siteId(),
-                                            session.getPlanStream(ranking.id).countCommittedReport());
+                    RankingLeader ranking = rankings.get(next.rankingId());
+                    if (session != null && ranking != null && session.hasRanking(next.rankingId())) {
+                        PlanStream stream = session.getPlanStream(next.rankingId());
+                        if (!next.adoptedPlans().isEmpty()) {
+                            stream.handleCommitted(ranking.state.getSite(certify.siteId()));
                         }
+                        ranking.handleCommitted(certify.siteId(), stream.countCommittedReport());
                     }
                 }
             } else {

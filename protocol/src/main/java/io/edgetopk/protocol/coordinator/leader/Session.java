@@ -12,7 +12,6 @@ import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
-import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
 import io.edgetopk.protocol.datagram.Delivery;
@@ -283,12 +282,6 @@ final class Session {
 
     void acknowledgeBulk(Report report, Output output) {
         link.send(new BulkReceived(report.rankings().get(0).rankingIndex()), Delivery.ROUTINE, output);
-    }
-
-    void handleCommitted(RankingState ranking) {
-        if (hasRanking(ranking.id)) {
-            getPlanStream(ranking.id).handleCommitted(ranking.getSite(getSiteId()));
-        }
     }
 
     void sendScheduleIfNeeded(TickSchedule schedule, long nowMs, Output output) {
