@@ -5,6 +5,7 @@ import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Sections;
 import io.edgetopk.site.storage.table.KeyHasher;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,13 @@ final class BlockBuilder {
     private long lastTimeMs;
     private long minTimeMs;
     private long maxTimeMs;
+    /** In the dictionaries. */
+    private int valueBytes;
+
+    // The last rows, whose values are still slices of one batch's array.
+    private byte[] stagedArray = ByteArrays.EMPTY_ARRAY;
+    private int stagedRowCount;
+    private long stagedBytes;
 
     BlockBuilder(int fieldCount, KeyHasher hasher) {
         columns = Stream.generate(() -> new ColumnBuilder(hasher))
@@ -41,14 +49,11 @@ final class BlockBuilder {
 
     /** Returns true if the record at {@code position} can be the next row. */
     boolean canAdd(long position) {
-        int valueBytes = 0;
-        for (ColumnBuilder column : columns) {
-            valueBytes += column.getValueBytes();
-        }
+
         return isEmpty() || (position == first + rowCount && rowCount < MAX_ROWS && valueBytes < MAX_VALUE_BYTES);
     }
 
-    /** Adds record {@code index} of {@code batch}, whose values are next in {@code values}. */
+    /** Adds record {@code index} of {@code batch}, whose values are next in {@code values}. {@link #addStagedRows} must follow the batch's last one. */
     void addRow(RetainedBatch batch, int index, ByteReader values) {
         long timeMs = batch.eventTimesMs()[index];
         if (isEmpty()) {
@@ -64,9 +69,26 @@ final class BlockBuilder {
         maxTimeMs = Math.max(maxTimeMs, timeMs);
         for (ColumnBuilder column : columns) {
             int length = (int) values.readVarint() - 1;
-            column.setValue(rowCount, values.getBytes(), values.skip(Math.max(0, length)), length);
+            column.stageValue(stagedRowCount, values.skip(Math.max(0, length)), length);
+            stagedBytes += Math.max(0, length);
         }
+        stagedArray = values.getBytes();
         rowCount++;
+        if (++stagedRowCount == ColumnBuilder.MAX_STAGED_COUNT || valueBytes + stagedBytes >= MAX_VALUE_BYTES) {
+            addStagedRows();
+        }
+    }
+
+    /** Copies the values of the rows that have been added, so that their batch can be released. */
+    void addStagedRows() {
+        valueBytes = 0;
+        for (ColumnBuilder column : columns) {
+            column.addStagedValues(rowCount - stagedRowCount, stagedArray, stagedRowCount);
+            valueBytes += column.getValueBytes();
+        }
+        stagedArray = ByteArrays.EMPTY_ARRAY;
+        stagedRowCount = 0;
+        stagedBytes = 0;
     }
 
     /** Passes over the values of one record. */
@@ -78,6 +100,7 @@ final class BlockBuilder {
 
     /** Adds the block to {@code output}, and starts an empty one. The header gets {@code tag}, and each column its first position. */
     void writeTo(ByteWriter output, long tag) {
+        addStagedRows();
         var lengths = new long[1 + columns.length];
         encodedColumns.clear();
         for (int index = 0; index < lengths.length; index++) {
@@ -96,5 +119,6 @@ final class BlockBuilder {
         output.writeBytes(encodedColumns.getBytes(), 0, encodedColumns.getSize());
         timeDeltas.clear();
         rowCount = 0;
+        valueBytes = 0;
     }
 }

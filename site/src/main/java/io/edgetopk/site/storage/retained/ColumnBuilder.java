@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 
 /** Collects and encodes one {@link Column}. It is reused for all blocks. */
 final class ColumnBuilder {
+    /** Values are looked up in groups of this many, so that their cache misses overlap. */
+    static final int MAX_STAGED_COUNT = 256;
+
     /** Smaller dictionaries decompress quickly, and compress better in one part. */
     private static final int MIN_PARTITIONED_BYTES = 32 << 10;
 
@@ -15,21 +18,37 @@ final class ColumnBuilder {
     /** By id. */
     private final byte[] partitions = new byte[BlockBuilder.MAX_ROWS];
 
+    private final int[] stagedOffsets = new int[MAX_STAGED_COUNT];
+    private final int[] stagedLengths = new int[MAX_STAGED_COUNT];
+    private final int[] hashes = new int[MAX_STAGED_COUNT];
+    private final int[] prefetchBuffer = new int[MAX_STAGED_COUNT];
+
     ColumnBuilder(KeyHasher hasher) {
         dictionary = new ValueDictionary(hasher);
     }
 
     /** {@code length} is -1 for an absent value. */
-    void setValue(int row, byte[] value, int offset, int length) {
-        if (length < 0) {
-            storedCodes[row] = Column.ABSENT + 1;
-            return;
+    void stageValue(int index, int offset, int length) {
+        stagedOffsets[index] = offset;
+        stagedLengths[index] = length;
+    }
+
+    /** Makes the first {@code count} staged slices of {@code bytes} the rows from {@code firstRow} on. */
+    void addStagedValues(int firstRow, byte[] bytes, int count) {
+        for (int index = 0; index < count; index++) {
+            hashes[index] = dictionary.computeHash(bytes, stagedOffsets[index], Math.max(0, stagedLengths[index]));
         }
-        int newId = dictionary.getSize();
-        int hash = dictionary.computeHash(value, offset, length);
-        int id = dictionary.addValue(hash, value, offset, length);
-        partitions[id] = (byte) Column.findPartition(hash);
-        storedCodes[row] = (char) (id == newId ? 0 : id + 2);
+        dictionary.prefetchValues(hashes, count, prefetchBuffer);
+        for (int index = 0; index < count; index++) {
+            if (stagedLengths[index] < 0) {
+                storedCodes[firstRow + index] = Column.ABSENT + 1;
+                continue;
+            }
+            int newId = dictionary.getSize();
+            int id = dictionary.addValue(hashes[index], bytes, stagedOffsets[index], stagedLengths[index]);
+            partitions[id] = (byte) Column.findPartition(hashes[index]);
+            storedCodes[firstRow + index] = (char) (id == newId ? 0 : id + 2);
+        }
     }
 
     int getValueBytes() {

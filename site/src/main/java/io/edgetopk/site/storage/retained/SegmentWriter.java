@@ -57,6 +57,7 @@ final class SegmentWriter implements Closeable {
             block.addRow(batch, index, values);
             nextRecord++;
         }
+        block.addStagedRows();
     }
 
     /** The sync keeps the kernel from writing many blocks at once, which would delay the log's syncs. */

@@ -14,6 +14,9 @@ final class ValueDictionary {
 
     private static final int INITIAL_CAPACITY = 64;
 
+    /** A smaller dictionary stays in the cache. */
+    private static final int MIN_PREFETCHED_SIZE = 512;
+
     private final KeyHasher hasher;
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     /** The value of {@code id} is at {@code [offsets[id], offsets[id + 1])}. */
@@ -73,6 +76,22 @@ final class ValueDictionary {
             doubleSlots();
         }
         return size - 1;
+    }
+
+    /** Loads the slots, offsets and bytes that the first {@code count} hashes lead to. Java has no prefetch, so the loads are stored in {@code buffer}. */
+    void prefetchValues(int[] hashes, int count, int[] buffer) {
+        if (size < MIN_PREFETCHED_SIZE) {
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            buffer[index] = (int) slots[hashes[index] & (slots.length - 1)];
+        }
+        for (int index = 0; index < count; index++) {
+            buffer[index] = offsets[Math.max(0, buffer[index] - 1)];
+        }
+        for (int index = 0; index < count; index++) {
+            buffer[index] = bytes[Math.min(buffer[index], bytes.length - 1)];
+        }
     }
 
     /** Compares two values in unsigned byte order. */
