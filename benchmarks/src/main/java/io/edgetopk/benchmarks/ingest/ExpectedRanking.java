@@ -11,14 +11,18 @@ import java.util.stream.IntStream;
 record ExpectedRanking(IntFunction<String> keyNames, long[] totals) {
     /** @throws IllegalStateException unless {@code answer} has the first k keys in order, with bounds around their totals */
     void checkAnswer(TopK answer) {
-        long threshold = answer.ranking().get(answer.k() - 1).countMin();
+        checkEntries(answer.ranking(), answer.k());
+    }
+
+    void checkEntries(List<TopK.Entry> ranking, int k) {
+        long threshold = ranking.get(k - 1).countMin();
         List<Integer> expected = IntStream.range(0, totals.length)
                 .filter(id -> totals[id] > 0 && totals[id] >= threshold)
                 .boxed()
                 .sorted(Comparator.<Integer>comparingLong(id -> -totals[id]).thenComparing(keyNames::apply))
                 .toList();
-        for (int index = 0; index < answer.k(); index++) {
-            TopK.Entry entry = answer.ranking().get(index);
+        for (int index = 0; index < k; index++) {
+            TopK.Entry entry = ranking.get(index);
             String key = keyNames.apply(expected.get(index));
             long total = totals[expected.get(index)];
             if (!entry.key().equals(key) || total < entry.countMin() || total > entry.countMax()) {

@@ -53,6 +53,10 @@ final class RecordLoad {
         return latencyMicros;
     }
 
+    Workload getWorkload() {
+        return workload;
+    }
+
     long takeRetryCount() {
         return retryCount.sumThenReset();
     }

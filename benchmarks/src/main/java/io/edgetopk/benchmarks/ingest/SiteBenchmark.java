@@ -1,10 +1,8 @@
 package io.edgetopk.benchmarks.ingest;
 
 import io.edgetopk.benchmarks.ProcessUsage;
-import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.TopKReader;
-import io.edgetopk.client.api.RankingList;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.workload.stream.Workload;
 import io.edgetopk.workload.stream.WorkloadKind;
@@ -81,9 +79,10 @@ public final class SiteBenchmark implements Callable<Integer> {
     private int preloadLinesPerSecond;
 
     @Option(
-            names = "--backfill",
-            description = "With --retain: create a window of 1 hour after the first interval, and time its backfill.")
-    private boolean timesBackfill;
+            names = "--look-back",
+            description =
+                    "With --retain: after the first interval, time queries of two objects' clients, and then the backfill of a window of 1 hour.")
+    private boolean looksBack;
 
     @Option(names = "--idle", defaultValue = "0", description = "Seconds without traffic before the measurement.")
     private int idleSeconds;
@@ -156,15 +155,15 @@ public final class SiteBenchmark implements Callable<Integer> {
         });
         new Thread(sender).start();
         var allMicros = new Histogram(3);
-        FutureTask<String> backfill = null;
+        var lookBack = new LookBack(site, load.getWorkload());
+        var lookBackTask = new FutureTask<>(lookBack::measureAll);
         ProcessUsage usage = site.getUsage();
         for (int row = 1, pollCount = 0; row <= rowCount; row++) {
             double startCpuSeconds = usage.getCpuSeconds();
             long startDiskBytes = usage.getDiskWrittenBytes();
             double delaySeconds = 0;
-            if (timesBackfill && row == 2) {
-                backfill = new FutureTask<>(() -> measureBackfill(site));
-                new Thread(backfill).start();
+            if (looksBack && row == 2) {
+                new Thread(lookBackTask).start();
             }
             while (!sender.isDone() && (row == rowCount || getSecondsSince(startNanos) < (double) row * rowSeconds)) {
                 TopK answer = readers.get(pollCount++ % readers.size()).getTopK();
@@ -187,39 +186,11 @@ public final class SiteBenchmark implements Callable<Integer> {
         }
         sender.get();
         System.out.println("| all | | " + formatLatency(allMicros) + " | | | | |\n");
-        if (backfill != null) {
-            System.out.println(backfill.get());
+        if (looksBack && rowCount > 1) {
+            System.out.println(lookBackTask.get());
+            lookBack.checkQueries(load);
             rankings.add(RecordRanking.BACKFILLED);
         }
-    }
-
-    private static String measureBackfill(SiteProcess site)
-            throws IOException, InterruptedException, ExecutionException {
-        var admin = new AdminClient(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault());
-        var reader = new TopKReader(
-                List.of(site.getCoordinatorUrl()), ClientOptions.createDefault(), RecordRanking.BACKFILLED.name());
-        long startNanos = System.nanoTime();
-        long positionCount = new TopKReader(List.of(site.getCoordinatorUrl()), ClientOptions.createDefault())
-                .getTopK()
-                .sites()
-                .get(0)
-                .watermark();
-        RecordRanking.createAll(List.of(RecordRanking.BACKFILLED), site);
-        while (reader.getTopK().sites().get(0).first() > 1
-                || reader.getTopK().sites().get(0).watermark() == 0) {
-            if (admin.get("/v1/rankings", RankingList.class).rankings().stream()
-                    .anyMatch(ranking ->
-                            ranking.backfill() != null && ranking.backfill().incompleteSites() > 0)) {
-                throw new IOException(
-                        "the backfill has a gap, because the site has not retained every line: lower --preload-rate");
-            }
-            Thread.sleep(POLL_INTERVAL_MS);
-        }
-        return String.format(
-                Locale.ROOT,
-                "The backfill of %,d lines was published after %.1f s.",
-                positionCount,
-                getSecondsSince(startNanos));
     }
 
     private static double getSecondsSince(long startNanos) {
