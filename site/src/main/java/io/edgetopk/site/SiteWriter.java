@@ -97,7 +97,8 @@ final class SiteWriter {
     /** Returns true if the group needs a commit. No two steps of a backfill follow each other while a batch waits. */
     private boolean appendGroup() {
         boolean isBatchNext = hasAppendedStep && !queue.isEmpty();
-        hasAppendedStep = !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> {});
+        hasAppendedStep =
+                !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> !queue.isEmpty(), () -> {});
         return hasAppendedStep || queue.appendGroup(store, driver::getEventTimeMs);
     }
 

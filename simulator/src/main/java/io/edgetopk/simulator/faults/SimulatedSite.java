@@ -176,7 +176,7 @@ abstract class SimulatedSite extends StorageServer {
                         }
                         committer.commitGroup();
                     } else if (acceptsEvents
-                            && store.appendBackfillStep(() -> scheduleCommit(process, store, committer))) {
+                            && store.appendBackfillStep(() -> false, () -> scheduleCommit(process, store, committer))) {
                         context.features.add(Feature.BACKFILL);
                         committer.commitGroup();
                     } else {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class Backfills {
     /** The read of the step that ends before the position {@code end}. */
     private record Read(RankingCounts ranking, long end, BackgroundTask<BackfillStep> task) {}
 
+    /** In production, a batch waits for about 500 lookups, a fraction of a millisecond. */
+    private static final int STEP_BYTES_PER_LOOKUP = 1024;
+
     private final StoreState state;
     private final StoreDirectory directory;
     private final RetainedRecords retained;
@@ -35,6 +39,9 @@ final class Backfills {
     private final Map<RankingCounts, BackfillScan> scans = new LinkedHashMap<>();
 
     private @Nullable Read read;
+
+    /** Its keys are being looked up. */
+    private @Nullable Read finishedRead;
 
     /** The buffers of the last step that was appended. */
     private @Nullable BackfillStep spareStep;
@@ -70,6 +77,7 @@ final class Backfills {
         }
         if (!isRunning) {
             read = null;
+            finishedRead = null;
             spareStep = null;
         }
     }
@@ -81,35 +89,52 @@ final class Backfills {
         startScans();
     }
 
-    /** Returns true if a step has been added to {@code group}. */
-    boolean appendStep(CommitGroup group, Runnable listener) throws IOException {
-        Read finished = read;
-        if (finished == null) {
-            startNextRead();
-            return false;
-        } else if (!finished.task().isDone()) {
+    /** Returns true if a step has been added to {@code group}. The lookups of its keys pause while {@code isBatchWaiting}. */
+    boolean appendStep(CommitGroup group, BooleanSupplier isBatchWaiting, Runnable listener) throws IOException {
+        if (finishedRead == null && read != null && read.task().isDone()) {
+            finishedRead = read;
+            read = null;
+        }
+        Read finished = finishedRead;
+        if (finished == null || !acceptStep(finished)) {
+            finishedRead = null;
+            if (read == null) {
+                startNextRead();
+            }
             return false;
         }
-        read = null;
+        RankingCounts ranking = finished.ranking();
+        BackfillStep step = finished.task().getResult();
+        if (read == null
+                && step.getFirst() > 1
+                && step.getPriorTimeMs() >= ranking.getBackfillStartMs()
+                && selectRanking() == ranking) {
+            startRead(ranking, step.getFirst(), step.getPriorTimeMs());
+        }
+        while (!step.getCounts()
+                .lookUpNextKeys(state.getCounts().getDictionary(), 1 + stepBytes / STEP_BYTES_PER_LOOKUP)) {
+            if (isBatchWaiting.getAsBoolean()) {
+                return false;
+            }
+        }
+        group.addBackfillStep(ranking, step, result -> listener.run());
+        finishedRead = null;
+        spareStep = step;
+        return true;
+    }
+
+    /** Returns false if the ranking has changed since the read, or if the step shows a gap, which ends the backfill. */
+    private boolean acceptStep(Read finished) throws IOException {
         RankingCounts ranking = finished.ranking();
         BackfillStep step = finished.task().getResult();
         if (!ranking.needsBackfill() || ranking.getFirst() != finished.end()) {
-            startNextRead();
             return false;
         } else if (step.getFirst() == finished.end()
                 || step.getFirst() <= state.getBackfillLimit(ranking)
                 || !ranking.canAddWeight(step.getTotal())) {
             ranking.markBackfillFailed();
-            startNextRead();
             return false;
         }
-        if (step.getFirst() > 1
-                && step.getPriorTimeMs() >= ranking.getBackfillStartMs()
-                && selectRanking() == ranking) {
-            startRead(ranking, step.getFirst(), step.getPriorTimeMs());
-        }
-        group.addBackfillStep(ranking, step, result -> listener.run());
-        spareStep = step;
         return true;
     }
 

@@ -83,20 +83,19 @@ final class BatchEncoder {
     /** Writes counts that take no position, as those of a merge or a backfill. */
     void writeCounts(RankingCounts ranking, PaneCounts counts, EventCounts eventCounts) {
         for (int start = 0; start == 0 || start < counts.getSize(); start += ids.length) {
-            counts.sliceKeys(start, Math.min(counts.getSize(), start + ids.length), keys);
-            state.getCounts().getDictionary().resolveIds(keys, ids);
+            int count = Math.min(counts.getSize() - start, ids.length);
+            counts.resolveIds(state.getCounts().getDictionary(), start, count, ids);
             events.reset(List.of(ranking));
-            for (int index = 0, target = 0; index < keys.getSize(); index++) {
+            for (int index = 0, target = 0; index < count; index++) {
                 long pane = counts.getPane(start + index);
                 if (index == 0 || pane != counts.getPane(start + index - 1)) {
                     target = events.resolveTarget(LongList.of(pane));
                 }
                 events.addEvent(index, counts.getCount(start + index), target);
             }
-            writeIds(ids, keys.getSize());
-            LogRecords.writeRankingEvents(output, start == 0 ? eventCounts : NO_EVENTS, events, keys.getSize());
+            writeIds(ids, count);
+            LogRecords.writeRankingEvents(output, start == 0 ? eventCounts : NO_EVENTS, events, count);
         }
-        keys.reset(new byte[0]);
     }
 
     /**

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -128,7 +129,7 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public boolean appendBackfillStep(Runnable listener) {
+    public boolean appendBackfillStep(BooleanSupplier isBatchWaiting, Runnable listener) {
         checkPhase(Phase.APPENDING);
         checkNoUnwrittenBatch();
         if (!backfills.isRunning()) {
@@ -138,7 +139,7 @@ final class DurableSiteStore implements SiteStore {
             return false;
         }
         try {
-            return maintenance.hasSpareCapacity() && backfills.appendStep(group, listener);
+            return maintenance.hasSpareCapacity() && backfills.appendStep(group, isBatchWaiting, listener);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the retained records for a backfill", e);
         }

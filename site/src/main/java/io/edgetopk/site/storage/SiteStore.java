@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -76,9 +77,10 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
 
     /**
      * Appends the next step of a backfill as a group of its own, if one has been read and the store has memory to spare. Returns true if
-     * the group then needs a commit. {@code listener} is called by {@link #apply()}.
+     * the group then needs a commit. It returns false as soon as it can while {@code isBatchWaiting}, and continues in the next call.
+     * {@code listener} is called by {@link #apply()}.
      */
-    boolean appendBackfillStep(Runnable listener);
+    boolean appendBackfillStep(BooleanSupplier isBatchWaiting, Runnable listener);
 
     /** Returns true while {@link #appendBackfillStep} should be called again soon. */
     boolean isBackfilling();

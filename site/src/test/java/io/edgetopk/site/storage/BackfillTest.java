@@ -85,6 +85,27 @@ final class BackfillTest {
     }
 
     @Test
+    void stepYieldsToWaitingBatchesAndOutlastsTheirSpills() {
+        commitSeconds(90, 100);
+        createRanking(WINDOW);
+        sealCut(NOW_MS - 60_000);
+        int yieldCount = 0;
+
+        for (int attempt = 0; attempt < 10_000 && fixture.store.isBackfilling(); attempt++) {
+            if (fixture.store.appendBackfillStep(() -> true, () -> {})) {
+                fixture.store.commit();
+                checkCut(NOW_MS - 60_000);
+            } else if (++yieldCount % 7 == 0 && yieldCount < 100) {
+                commitRows(NOW_MS, StoreFixture.createRandomKeys(yieldCount, 100, 8));
+            }
+            fixture.finishTasks();
+        }
+
+        assertThat(yieldCount).isGreaterThan(100);
+        assertThat(checkCut(NOW_MS - 60_000).getCoverage().first()).isEqualTo(1);
+    }
+
+    @Test
     void allTimeIsFilledOnlyOnRequest() {
         commitSeconds(0, 100);
         createRanking(Map.of());
@@ -265,7 +286,7 @@ final class BackfillTest {
     private boolean runStep() {
         for (int attempt = 0; attempt < 100 && fixture.store.isBackfilling(); attempt++) {
             fixture.finishTasks();
-            if (fixture.store.appendBackfillStep(() -> {})) {
+            if (fixture.store.appendBackfillStep(() -> false, () -> {})) {
                 fixture.store.commit();
                 fixture.finishTasks();
                 return true;

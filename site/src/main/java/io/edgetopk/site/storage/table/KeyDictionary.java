@@ -181,12 +181,21 @@ public final class KeyDictionary {
      * slots, then all records, so that the misses overlap.
      */
     public void resolveIds(KeyColumn keys, int[] ids) {
+        lookUpKeys(keys, ids, /* addsKeys= */ true);
+    }
+
+    /** Like {@link #resolveIds}, but a new key gets {@link #NO_ID}. Only the thread that adds keys may call it. */
+    void findIds(KeyColumn keys, int[] ids) {
+        lookUpKeys(keys, ids, /* addsKeys= */ false);
+    }
+
+    private void lookUpKeys(KeyColumn keys, int[] ids, boolean addsKeys) {
         checkLoaded();
         for (int start = 0; start < keys.getSize(); start += GROUP_SIZE) {
             int count = Math.min(GROUP_SIZE, keys.getSize() - start);
             prefetchSlots(keys, start, count);
             prefetchRecords(keys, start, count);
-            compareKeys(keys, start, count, ids);
+            compareKeys(keys, start, count, ids, addsKeys);
         }
     }
 
@@ -247,11 +256,13 @@ public final class KeyDictionary {
         return slots;
     }
 
-    private int resolveId(int hash, byte[] bytes, int offset, int length) {
+    private int resolveId(int hash, byte[] bytes, int offset, int length, boolean addsKey) {
         long slotAddress = findSlotAddress(hash, bytes, offset, length);
         long slot = memory.getLong(slotAddress);
         if (slot != 0) {
             return arena.getId(getRecordAddress(slot));
+        } else if (!addsKey) {
+            return NO_ID;
         }
         memory.putLong(slotAddress, createSlot(hash, arena.addKey(bytes, offset, length)));
         IndexPage page = directory[getDirectoryIndex(hash)];
@@ -357,7 +368,7 @@ public final class KeyDictionary {
         return slot;
     }
 
-    private synchronized void compareKeys(KeyColumn keys, int start, int count, int[] ids) {
+    private synchronized void compareKeys(KeyColumn keys, int start, int count, int[] ids, boolean addsKeys) {
         byte[] bytes = keys.getBytes();
         for (int i = 0; i < count; i++) {
             int offset = keys.getOffset(start + i);
@@ -365,7 +376,7 @@ public final class KeyDictionary {
             long address = getRecordAddress(groupSlots[i]);
             ids[start + i] = groupSlots[i] != 0 && arena.hasKey(address, bytes, offset, length)
                     ? arena.getId(address)
-                    : resolveId(groupHashes[i], bytes, offset, length);
+                    : resolveId(groupHashes[i], bytes, offset, length, addsKeys);
         }
     }
 
