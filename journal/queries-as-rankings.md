@@ -68,14 +68,4 @@ With the restored workload, 389 seeds with queries pass, 411 and 627 among them.
 `--seed 125 --faults WALL_CLOCK_STEP,SITE_CRASH,RETIRE_COMMAND,RESET_COMMAND` fails like 627, and passes with the reduced workload: a ranking that
 fits the limit is `state_limit` while a query has a share, and late for seconds. The fix is a share that queries do not take from the rankings.
 
-## Backfill is not built
-
-A new window could start full from the same records. A query's counts cannot serve for that: they are bounded, and have no panes. The design is:
-
-1. The site replays the retained records before the ranking's first position into staged panes. It logs them in steps, as a merge does, so that
-   mirrors get them and a crash resumes. They do not advance the watermark.
-2. One record commits them, and lowers the ranking's first position to the end of the last gap. Each event then counts once.
-3. The coordinator shortens the site's [adoption gap](adoption-gap.md) when a report has that lower position. A site that was cut off during the creation does the same.
-
-It changes the log's format, the recovery and the simulator's oracle. A replay needs a pass without a filter, which took 33.6 s for 60 million
-records, so it would miss its target of 30 s.
+A [backfill](backfill.md) reads the same records, but cannot use a query's counts: they are bounded, and have no panes.

@@ -58,7 +58,21 @@ help. They did not (8 million records):
 | Bytes a record | 39.7 | 37.7 | 35.6 | 33.9 | 32.1 |
 | Other objects, mean s | 0.45 | 0.42 | 0.38 | 0.45 | 0.43 |
 
-All five took 0.50 to 0.52 core. The next thing to try is to store a field whose values rarely repeat without a dictionary.
+All five took 0.50 to 0.52 core. Yet a finer profile put most of the lookups' time in the comparison's first load of the stored value. So the builder
+now takes 256 rows one field at a time: it hashes them, loads their slots, offsets and values in separate loops, and then inserts them. The files are the same.
+These are cores at 200,000 records/s, from a loop over 400,000 lines on a loaded machine:
+
+| Variant | Cores | Kept |
+|---|---|---|
+| One row at a time | 0.387 | |
+| One field at a time | 0.397 | |
+| With the separate loads | 0.341 | Yes |
+| With a comparison by words instead of `Arrays.equals` | 0.339 | No |
+| With 2,000 rows at a time | 0.352 | No |
+
+Three alternating pairs gave 0.307, 0.348 and 0.398 before, and 0.290, 0.287 and 0.349 after: 12% less. The rest is 40% parsing and copying the other six
+fields and the time, 38% dictionaries, and 18% encoding with zstd. Parsing and zstd alone exceed 0.15 core here, so no change of the dictionaries reaches that
+target, and a column without a dictionary was not built.
 
 ## Finding one value
 

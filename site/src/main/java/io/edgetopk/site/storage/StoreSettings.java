@@ -72,7 +72,7 @@ public record StoreSettings(
         return Math.min(Math.min(16 << 20, heapShareBytes), 64 * Math.min(1 << 20, minSnapshotLogBytes));
     }
 
-    /** Returns the size from which a step of a backfill takes no further block. A block with many distinct keys exceeds it, and takes the writer 10 to 20 ms. */
+    /** Returns the size from which a step of a backfill takes no further block. Saving a step holds up the writer for a few milliseconds. */
     int getBackfillStepBytes() {
         return (int) Math.min(512 << 10, minSnapshotLogBytes);
     }
