@@ -29,6 +29,9 @@ with two requests, because the second waited for the timeout of a tick, which in
 | 300 ms, 5% loss | 2.28 | 1.57 | 133 | 204 |
 | 80 ms, 10% loss | 1.76 | 1.57 | 144 | 186 |
 
+While a link is still being measured, about one first repair in 2,000 failed, which took 1.95 to 2.03 s. The first request is now three datagrams if the link has had another loss in about the
+last 40. With 100 sites at 300 ms and 5% loss for 220 s, k = 20, such a delay occurred in 4 of 16 seeds before, and in 1 of 32 after, at 134.0 against 136.6 bytes/s.
+
 Copies are sent back to back, so they do not help against bursts. Bulk frames still depend on TCP.
 
 ## A site that was unreachable for 10 s

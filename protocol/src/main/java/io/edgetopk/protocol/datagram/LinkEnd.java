@@ -207,7 +207,7 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
         long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
         // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
         boolean needsCopy = usesStream && (nowMs >= getLossDeadlineMs() || isLossLikely(nowMs));
-        int copyCount = unansweredRequestCount > 0 ? 2 : needsCopy ? 1 : 0;
+        int copyCount = unansweredRequestCount > 0 || (needsCopy && loss.hasRecentLoss()) ? 2 : needsCopy ? 1 : 0;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);

@@ -29,6 +29,11 @@ final class LossEstimator {
         addScore(-GAP_SCORE);
     }
 
+    /** Returns true for most of the time in which a link that loses 5% is still being measured, and less than half of it at 1%. */
+    boolean hasRecentLoss() {
+        return score > 0;
+    }
+
     boolean isLossy() {
         return isLossy;
     }
