@@ -325,7 +325,7 @@ paths:
   /v1/topk:
     get:
       operationId: getTopK
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get the ranking default. Each resource under /v1/rankings/default also exists under /v1/topk
       security: [{readToken: []}]
       parameters:
@@ -342,8 +342,9 @@ paths:
   /v1/rankings/{name}:
     get:
       operationId: getRanking
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get a ranking
+      description: A site answers with the exact ranking of its own events.
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/RankingName"
@@ -360,7 +361,7 @@ paths:
   /v1/rankings/{name}/current:
     get:
       operationId: getCurrentView
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get the best exact answer that is fresh; scope says what it covers
       security: [{readToken: []}]
       parameters:
@@ -379,8 +380,9 @@ paths:
   /v1/rankings/{name}/current/stream:
     get:
       operationId: streamCurrentView
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Stream new versions of the current view as server-sent events
+      description: A site has no `changes`, and ignores `Last-Event-ID`.
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/RankingName"

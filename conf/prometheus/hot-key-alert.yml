@@ -1,4 +1,4 @@
-# An example alert on traffic. It needs the job edgetopk-rankings, and `edgetopk rankings create hot --window 5m`.
+# Example alerts on traffic. They need the job edgetopk-rankings, and `edgetopk rankings create hot --window 5m`.
 groups:
   - name: edgetopk-traffic
     rules:
@@ -16,3 +16,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.key }} had {{ $value | humanize }} requests within 5 minutes."
+
+      # It compares a lower bound with an upper bound, so the factor is proved. A key that was not ranked had at most the count of the last
+      # ranked one. A young ranking's window was still filling, and a missing site made the earlier counts too low.
+      - alert: EdgetopkKeySurge
+        expr: |
+          max by (ranking, key) (max_over_time(edgetopk_key_count_min{ranking="hot"}[2m]))
+            > 3 * (max by (ranking, key) (max_over_time(edgetopk_key_count_max{ranking="hot"}[10m] offset 10m))
+              or 0 * max by (ranking, key) (max_over_time(edgetopk_key_count_min{ranking="hot"}[2m]))
+                + on (ranking) group_left min by (ranking) (edgetopk_key_count_max{ranking="hot"} offset 10m))
+            and on (ranking, key) max_over_time(edgetopk_key_share[2m]) > 0.01
+            and on (ranking) edgetopk_ranking_total_weight offset 20m > 0
+            unless on (ranking) edgetopk_ranking_site_excluded offset 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.key }} had {{ $value | humanize }} requests within 5 minutes, over three times as many as before."
+
+      # A key that moves between ranks 10 and 11 is not new, because the scrape has 20. The alert ends 5 minutes after the key's first scrape.
+      - alert: EdgetopkNewEntrant
+        expr: |
+          min by (ranking, key) (min_over_time(edgetopk_key_rank{ranking="hot"}[2m])) <= 10
+            unless on (ranking, key) count_over_time(edgetopk_key_rank[1h] offset 5m)
+            and on (ranking) edgetopk_ranking_total_weight offset 65m > 0
+            unless on (ranking) max_over_time(edgetopk_ranking_site_excluded[2m])
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.key }} is new at rank {{ $value }}."

@@ -308,3 +308,78 @@ tests:
         exp_samples:
           - {labels: '{alertname="EdgetopkSiteCertificateExpiring", site="s1"}', value: 1}
           - {labels: '{alertname="EdgetopkReloadFailed", instance="c1"}', value: 1}
+
+  - name: a surge and a new entrant alert and resolve, and a small key, a steady key and a move from rank 11 do not
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_ranking_total_weight{instance="c1", ranking="hot"}', values: 10000x100}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/steady"}', values: 2000x100}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/steady"}', values: 2000x100}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/steady"}', values: 0.2x100}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/steady"}', values: 1x100}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/surge"}', values: 500x69 1600x30}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/surge"}', values: 500x69 1600x30}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/surge"}', values: 0.05x69 0.16x30}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/surge"}', values: 2x100}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/new"}', values: _x70 900x30}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/new"}', values: _x70 900x30}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/new"}', values: _x70 0.09x30}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/new"}', values: _x70 3x30}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/eleventh"}', values: 90x69 200x30}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/eleventh"}', values: 90x69 200x30}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/eleventh"}', values: 0.009x69 0.02x30}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/eleventh"}', values: 11x69 10x30}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/small"}', values: 20x69 80x30}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/small"}', values: 20x69 80x30}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/small"}', values: 0.002x69 0.008x30}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/small"}', values: 20x100}
+    promql_expr_test:
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 69m
+        exp_samples: []
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 71m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkKeySurge", key="/surge"}', value: 1}
+          - {labels: '{alertname="EdgetopkKeySurge", key="/new"}', value: 1}
+          - {labels: '{alertname="EdgetopkNewEntrant", key="/new"}', value: 1}
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 85m
+        exp_samples: []
+
+  - name: the keys of a young ranking neither surge nor enter
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_ranking_total_weight{instance="c1", ranking="hot"}', values: 100+2000x4 10000x20}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/a"}', values: 10+200x4 1000x20}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/a"}', values: 10+200x4 1000x20}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/a"}', values: 0.1x25}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/a"}', values: 1x25}
+    promql_expr_test:
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a key that a site's absence raises is no entrant, and one that its return raises is no surge
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_ranking_total_weight{instance="c1", ranking="hot"}', values: 10000x110}
+      - {series: 'edgetopk_ranking_site_excluded{instance="c1", ranking="hot", site="s2"}', values: _x70 1x29 stale}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/regional"}', values: 4000x69 1000x29 4000x10}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/regional"}', values: 4000x69 1000x29 4000x10}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/regional"}', values: 0.4x110}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/regional"}', values: 1x110}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/other"}', values: _x70 20x29 stale}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/other"}', values: _x70 20x29 stale}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/other"}', values: _x70 0.002x29 stale}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/other"}', values: _x70 10x29 stale}
+    promql_expr_test:
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 71m
+        exp_samples: []
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 102m
+        exp_samples: []

@@ -7,7 +7,6 @@ import io.edgetopk.transport.link.PersistentLink;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A site's links to every coordinator replica, and its relay. Their events wait until a driver takes them. */
 final class CoordinatorLinks {
@@ -15,7 +14,6 @@ final class CoordinatorLinks {
     private final LinkInbox inbox;
     private final List<PersistentLink> directLinks;
     private final RelayConnector relay;
-    private @Nullable CutReaders readers;
 
     /** Starts to connect. */
     CoordinatorLinks(LinkClient client, List<InetSocketAddress> addresses, WakeupSignal wakeup) {
@@ -28,18 +26,12 @@ final class CoordinatorLinks {
     }
 
     SiteProtocolDriver createDriver(SiteProtocol protocol, SiteLog log) {
-        readers = new CutReaders(log, wakeup);
-        return new SiteProtocolDriver(protocol, log, readers, inbox, relay, directLinks);
+        return new SiteProtocolDriver(protocol, log, new CutReaders(log, wakeup), inbox, relay, directLinks);
     }
 
     /** Puts {@code service} between the links and the driver. */
     void serveBackups(BackupService service) {
         inbox.setInterceptor(service);
-    }
-
-    /** Returns true while the driver reads a cut. Writer thread only. */
-    boolean hasRunningRead() {
-        return readers != null && readers.hasRunningRead();
     }
 
     /** Ends all links permanently. Writer thread only. */

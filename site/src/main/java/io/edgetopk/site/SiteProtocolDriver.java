@@ -6,6 +6,8 @@ import io.edgetopk.protocol.site.InputProgress;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.protocol.site.StoreTask;
+import io.edgetopk.protocol.site.TaskResult;
 import io.edgetopk.protocol.site.TaskRunner;
 import io.edgetopk.transport.link.Link;
 import io.edgetopk.transport.link.LinkListener;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +42,7 @@ final class SiteProtocolDriver implements LinkListener {
     private final Set<String> oldReplicaIds = new TreeSet<>();
 
     private @Nullable MergeRequests mergeRequests;
+    private Consumer<StoreTask.BuildCertificate> buildListener = task -> {};
     private boolean areReportsPaused;
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
@@ -76,8 +80,23 @@ final class SiteProtocolDriver implements LinkListener {
         protocol.setMergeReplyListener(requests::handleReply);
     }
 
+    /** {@code listener} gets each certificate's task once that has read its cut. */
+    void setBuildListener(Consumer<StoreTask.BuildCertificate> listener) {
+        buildListener = listener;
+    }
+
+    /** Returns true while the site has a session or reads a cut, so that nothing else may seal or expire one. */
+    boolean usesCuts() {
+        return status.leaderId() != null || readers.hasRunningRead();
+    }
+
     void handlePendingEvents() {
-        readers.deliverReads(result -> handleOutput(protocol.handleTaskCompleted(result, SiteWriter.getNowMs())));
+        readers.deliverReads(result -> {
+            if (result instanceof TaskResult.CertificateBuilt built) {
+                buildListener.accept(built.task());
+            }
+            handleOutput(protocol.handleTaskCompleted(result, SiteWriter.getNowMs()));
+        });
         inbox.deliverEvents(this);
         if (mergeRequests != null) {
             mergeRequests.deliverRequests(request -> handleOutput(protocol.sendMergeRequest(request)));

@@ -6,6 +6,8 @@ import io.edgetopk.importer.OldSiteData;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestApi;
 import io.edgetopk.site.ingest.SenderMonitor;
+import io.edgetopk.site.local.LocalRankingApi;
+import io.edgetopk.site.local.LocalRankings;
 import io.edgetopk.site.mirror.PrimaryProtocol;
 import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.DiskReserve;
@@ -56,6 +58,7 @@ public final class SiteServer {
     private final String siteId;
     private final MirrorApi mirrorApi;
     private final SenderMonitor senderMonitor;
+    private final LocalRankings localRankings;
     private final Metrics metrics = new Metrics();
     private final LinkCounters wan = new LinkCounters();
     private final WakeupSignal wakeup = new WakeupSignal();
@@ -70,6 +73,8 @@ public final class SiteServer {
         this.siteId = settings.protocol().siteId();
         mirrorApi = new MirrorApi(formatMirrorAddresses(), wakeup);
         senderMonitor = new SenderMonitor(settings.dataDirectory().resolve("senders"), SiteWriter::getNowMs);
+        localRankings =
+                new LocalRankings(siteId, senderMonitor::getLaggingCount, SiteWriter::getNowMs, wakeup::sendSignal);
     }
 
     /**
@@ -141,6 +146,7 @@ public final class SiteServer {
                         request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, SiteWriter::getNowMs, metrics).register(router);
+        new LocalRankingApi(localRankings).register(router);
         mirrorApi.register(router, metrics);
         senderMonitor.register(router, metrics);
         MergeApi.register(router, queue, mergeRequests, settings.protocol().labels());
@@ -217,8 +223,8 @@ public final class SiteServer {
         driver.serveMergeRequests(mergeRequests);
         links.serveBackups(
                 new BackupService(settings.dataDirectory(), settings.protocol().linkBytesPerSecond(), store, driver));
-        var expiry = new WindowExpiry(store, () -> driver.getStatus().leaderId() != null || links.hasRunningRead());
-        var writer = new SiteWriter(store, committer, queue, driver, expiry, wakeup);
+        var expiry = new WindowExpiry(store, driver::usesCuts);
+        var writer = new SiteWriter(store, committer, queue, driver, expiry, localRankings, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;

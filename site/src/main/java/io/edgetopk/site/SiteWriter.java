@@ -1,5 +1,6 @@
 package io.edgetopk.site;
 
+import io.edgetopk.site.local.LocalRankings;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreStatistics;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ final class SiteWriter {
     private final IngestQueue queue;
     private final SiteProtocolDriver driver;
     private final WindowExpiry expiry;
+    private final LocalRankings localRankings;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private long nextRetentionMs;
@@ -30,8 +32,11 @@ final class SiteWriter {
             IngestQueue queue,
             SiteProtocolDriver driver,
             WindowExpiry expiry,
+            LocalRankings localRankings,
             WakeupSignal wakeup) {
         this.expiry = expiry;
+        this.localRankings = localRankings;
+        driver.setBuildListener(localRankings::handleBuilt);
         this.store = store;
         this.committer = committer;
         this.queue = queue;
@@ -58,6 +63,7 @@ final class SiteWriter {
             committer.takeConfirmationRequest().ifPresent(this::requestConfirmation);
             driver.handlePendingEvents();
             expiry.advanceWindows(getNowMs());
+            localRankings.runDueWork(store, !driver.usesCuts() && committer.canReport());
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));

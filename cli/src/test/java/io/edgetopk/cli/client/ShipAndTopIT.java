@@ -75,6 +75,20 @@ class ShipAndTopIT {
     }
 
     @Test
+    void topPrintsAndWatchesASitesOwnRanking() throws Exception {
+        cluster.addEvents("s1", Map.of("/first", 2));
+        assertThat(ProgramRun.runEdgetopk(directory, "top", "--url", siteUrl, "--retry-timeout=2m"))
+                .containsPattern("2 .*/first");
+
+        try (ProgramRun watch =
+                ProgramRun.startEdgetopk(directory, "top", "--url", siteUrl, "--watch", "--output=csv")) {
+            watch.waitForStdout("/first");
+            cluster.addEvents("s1", Map.of("/second", 3));
+            watch.waitForStdout("/second");
+        }
+    }
+
+    @Test
     void finishesAFollowedPatternWithoutFollowing() throws Exception {
         Files.writeString(directory.resolve("first.keys"), "/a\n");
         try (ProgramRun ship = startShip("--format=keys", "*.keys")) {

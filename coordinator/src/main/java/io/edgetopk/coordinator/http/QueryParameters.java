@@ -12,15 +12,6 @@ import java.util.Optional;
 public final class QueryParameters {
     private QueryParameters() {}
 
-    /** Returns {@code limit}, or the largest int without it. */
-    public static int getLimit(Request request) {
-        String text = request.getQueryParameter("limit").orElse(null);
-        if (text != null && !text.matches("0*[1-9][0-9]{0,8}")) {
-            throw createBadRequest("limit='" + text + "' must be a positive integer of at most 9 digits");
-        }
-        return text == null ? Integer.MAX_VALUE : Integer.parseInt(text);
-    }
-
     public static boolean getFlag(Request request, String name) {
         String text = request.getQueryParameter(name).orElse("false");
         if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {

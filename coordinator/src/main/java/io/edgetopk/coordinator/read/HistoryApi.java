@@ -91,7 +91,7 @@ public final class HistoryApi {
     }
 
     private static UnaryOperator<TopK> createReducer(Request request) {
-        int limit = QueryParameters.getLimit(request);
+        int limit = request.getLimit();
         boolean isSummary = QueryParameters.isSummaryRequested(request);
         return answer -> (isSummary ? SiteSummarizer.summarize(answer) : answer).limitRanking(limit);
     }

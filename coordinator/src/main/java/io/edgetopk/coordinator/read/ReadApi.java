@@ -88,7 +88,7 @@ public final class ReadApi {
     }
 
     private static Function<AppliedState, Response> scrapeKeys(Request request) {
-        int limit = QueryParameters.getLimit(request);
+        int limit = request.getLimit();
         List<String> names = request.getQueryParameter("ranking")
                 .map(text -> List.of(text.split(",", -1)))
                 .orElse(null);
@@ -109,14 +109,14 @@ public final class ReadApi {
     }
 
     private static Function<PublishedAnswer, EncodedJson> createEncoder(Request request) {
-        int limit = QueryParameters.getLimit(request);
+        int limit = request.getLimit();
         boolean isSummary = QueryParameters.isSummaryRequested(request);
         return answer -> (isSummary ? answer.getSummary() : answer).getEncoding(limit);
     }
 
     private RankingRouter.Responder openStream(
             Request request, Function<PublishedRanking, @Nullable PublishedAnswer> selector) {
-        int limit = QueryParameters.getLimit(request);
+        int limit = request.getLimit();
         Function<PublishedAnswer, EncodedJson> encoder = createEncoder(request);
         boolean sendsChanges = QueryParameters.getFlag(request, "changes");
         long lastSeenVersion = request.getHeader("Last-Event-ID")

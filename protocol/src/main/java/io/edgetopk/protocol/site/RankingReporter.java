@@ -162,6 +162,10 @@ final class RankingReporter {
         return hasWaitingKeys ? Math.max(scheduler.getIdleAtMs(), builtAtMs + MIN_BUILD_INTERVAL_MS) : Long.MAX_VALUE;
     }
 
+    long getSealedAtMs() {
+        return sealedAtMs;
+    }
+
     /** Returns the latest cut. While the stream is busy, only its coverage and its event counts may be read. */
     Optional<Cut> getCut() {
         return Optional.ofNullable(cut);

@@ -49,7 +49,16 @@ public sealed interface StoreTask {
             CutKind kind,
             double elapsedTicks,
             CertificateRequest request)
-            implements Read {}
+            implements Read {
+        public int getRankingId() {
+            return request.reporter().ranking.id();
+        }
+
+        /** Returns when {@code cut} was sealed. It is valid until the task's result is handled. */
+        public long getSealedAtMs() {
+            return request.reporter().getSealedAtMs();
+        }
+    }
 
     record ReadCount(RankingStream stream, Cut cut, CountQuery query, CountResponder responder) implements Read {}
 

@@ -85,6 +85,16 @@ public final class Request {
         return getOnlyValue("query parameter", name, queryParameters.getOrDefault(name, List.of()));
     }
 
+    /** Returns the query parameter {@code limit}, or the largest int without it. Throws 400 if it is invalid. */
+    public int getLimit() {
+        String text = getQueryParameter("limit").orElse(null);
+        if (text != null && !text.matches("0*[1-9][0-9]{0,8}")) {
+            throw new HttpException(
+                    400, "invalid_parameter", "limit='" + text + "' must be a positive integer of at most 9 digits");
+        }
+        return text == null ? Integer.MAX_VALUE : Integer.parseInt(text);
+    }
+
     public Iterable<String> getQueryParameterNames() {
         return queryParameters.keySet();
     }

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Sums the {@link LargeCounts} of a ranking's runs, and finds the keys with the largest sums. Not thread-safe. */
 final class LargeColdKeys {
-    /** A selection reads at most one block for each hash and run, and those of its previous selection not again. */
+    /** A selection reads at most one block for each hash and run, and those of the two previous selections not again. */
     private static final int MAX_HASH_COUNT = 8192;
 
     /** In the runs that make up {@code spilledMaxSum}, no other key has more than {@code bound}. */
@@ -29,6 +29,9 @@ final class LargeColdKeys {
     private List<Run> summedRuns = List.of();
     private LargeCounts sum = LargeCounts.EMPTY;
     private Map<RunHash, List<Key>> selectedKeys = Map.of();
+
+    /** The selections of a ranking's reports alternate with those of its local readers, which have another threshold. */
+    private Map<RunHash, List<Key>> previousKeys = Map.of();
 
     /** Returns the bounds on each key's count in all runs of {@code view}. */
     LargeCounts getBounds(CountView view) {
@@ -46,14 +49,15 @@ final class LargeColdKeys {
     Selection selectKeys(CountView view, long threshold) throws IOException {
         LargeCounts bounds = getBounds(view);
         LargeCounts largest = bounds.retainLargest((bounds.getUnlistedBound() + threshold) / 2, MAX_HASH_COUNT);
-        Map<RunHash, List<Key>> previousKeys = selectedKeys;
+        Map<RunHash, List<Key>> olderKeys = previousKeys;
+        previousKeys = selectedKeys;
         selectedKeys = new HashMap<>();
         List<Key> keys = new ArrayList<>();
         for (int hash : largest.getHashes()) {
             for (Run run : view.runs()) {
                 if (run.getLargeCounts().getBound(hash) > run.getLargeCounts().getUnlistedBound()) {
                     var source = new RunHash(run, hash);
-                    List<Key> found = previousKeys.get(source);
+                    List<Key> found = previousKeys.getOrDefault(source, olderKeys.get(source));
                     found = found == null ? readLargeKeys(run, hash) : found;
                     selectedKeys.put(source, found);
                     keys.addAll(found);
