@@ -35,3 +35,14 @@ A linearizable read for every request would do both, but `/v1/status` and `/metr
 
 The secret has 256 random bits, so plain SHA-256 suffices, and a slow hash would cost every request. The catalog would carry the tokens
 through a rebuild, but gives every site the customers' names, and lets a site's hello add an admin token. A rebuild therefore loses them.
+
+## Measured
+
+Three coordinators with HTTPS, from the archive, on three cores of a busy machine. Medians through one connection.
+
+| | 30 tokens | 10,000 tokens |
+|---|---|---|
+| Create | 38 ms, before the JVM was warm | 14 ms |
+| Read an answer with a limited token; with one from a file | 1.7 ms; 1.8 ms | 1.1 ms; 1.4 ms |
+| List | | 33 ms |
+| Revoke; its stream on another replica ends | | 26 ms; 30 ms |

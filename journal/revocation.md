@@ -37,3 +37,9 @@ cause: a resumed TLS session skips that test.
 
 A rebuilt cluster knows nothing until an honest site connects. It gives no session to a site outside the roster until then, but a revoked
 site on the roster can report meanwhile. The revocation then closes its links, and repeats a discard.
+
+## Measured
+
+One run on three coordinators with HTTPS and tokens, from the archive, on three cores of a busy machine. The site reported over UDP.
+`revoke --discard` returned after 0.14 s. All three replicas had closed its links, and its key had left the ranking, within 0.5 s.
+A new certificate had it back in the answer 2.5 s after it was copied. A site that has been refused for longer retries every 8 s.

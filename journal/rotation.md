@@ -24,9 +24,15 @@ certificate that the links had refused. Both now apply the same test.
 | Connection | After a reload |
 |---|---|
 | A link whose peer the new `ca.crt` does not trust | Closed. Otherwise a leaked key would keep its session |
-| A site's links, after its certificate has changed | Replaced, the reporting one without a gap where it uses datagrams. Otherwise the coordinators would export the old expiry, and close all links together when they drop the old authority |
+| A site's links, after its certificate has changed | Replaced. Where the reporting one uses datagrams, it stays open until the next is. Otherwise the coordinators would export the old expiry, and close all links together when they drop the old authority |
 | A stream whose token is gone | Ends within a second |
 | Raft | Stays open. Ratis builds its TLS contexts once, so it gets key and trust managers that read the current files. It has no way to close a server's connection |
 
 A server's context names the authorities of its creation in each certificate request, and the JDK's key manager offers no certificate of
 another. `CurrentKeyManager` therefore ignores that list.
+
+## Measured
+
+Three coordinators and two sites with HTTPS and tokens, from the archive, on three cores of a busy machine. In three renewals of a site's
+certificate, a coordinator exported the new expiry after 0.85 to 1.0 s. The site had no session for 41 ms in the first, and no event took longer
+than 1.26 s from its acknowledgement to an answer.

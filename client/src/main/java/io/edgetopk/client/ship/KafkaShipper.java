@@ -151,6 +151,7 @@ final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
 
     private void resumePartitions() throws IOException {
         if (!pausedIds.isEmpty()) {
+            topic.checkIdentity();
             for (KafkaPartition partition : positions.openPartitions(pausedIds, pausedCheckpoints)) {
                 partitions.put(partition.id, partition);
                 consumer.seek(partition.id, partition.getReadOffset());

@@ -1,0 +1,39 @@
+# Shipping a Kafka topic
+
+## Problem
+
+Many content networks have their access logs in Kafka. A console consumer piped into `ship -` counts records twice, or loses them, at every
+restart and rebalance, because the pipe has no position.
+
+## Who holds the position
+
+| Option | Outcome |
+|---|---|
+| The group's committed offsets | The commit and the site's sync are two steps, so a crash between them repeats or loses a batch |
+| The site's source offsets, one for each record | Needs JSON records that carry partition and offset, and assumes offsets without gaps. Transactions and compaction leave gaps |
+| **A stream of the site for each partition, whose ranges are Kafka's offsets** | Chosen. The site needs no change, and refuses a paused shipper's late batch as it does any other wrong range |
+
+The group then only divides the work, so its session timeout can be 6 s instead of 45 s. Its name contains the site's id: two sites in one
+group would each count a partition from its start when it moves.
+
+A site that loses its disk has every stream at 0, while the cluster keeps what it had reported. The file shipper resumes from checkpoints in its state
+directory, but a partition can have been shipped by any process. The checkpoints therefore travel as the metadata of the group's commits. That text is limited to
+4 KiB, so it has the last 60. Beyond them the shipper prefers a gap, with a warning, to a second count.
+
+## Cost
+
+The target was 200,000 records/s on 0.15 core. Kafka 4.4.0 on loopback, 12 partitions, lz4, access log lines of 192 bytes. The broker, the producer,
+three coordinators and the site shared three cores of a busy machine with the shipper. One run each, measured over 20 s.
+
+| Site | After | Cores | Consumer | HTTP | Garbage collection | Compiler |
+|---|---|---|---|---|---|---|
+| HTTPS, first version | 28 s | 0.29 | 0.10 | 0.15 | 0.02 | 0.11 |
+| HTTPS | 70 s | 0.163 | 0.078 | 0.057 | 0.015 | 0.011 |
+| HTTP | 70 s | 0.174 | 0.082 | 0.035 | 0.014 | 0.033 |
+
+The parts of the first row are from a second run, with a profiler. So the target is missed by a tenth, and met only without the compiler's share, which was
+still falling. Every run counted exactly the produced records. The process has 260 to 280 MB resident.
+
+The first profile had elliptic-curve arithmetic near its top: the JDK keeps five idle connections, so with eight concurrent requests some repeated their TLS
+handshake in every round. `http.maxConnections` is now 16. Most of the rest is Kafka's client, which allocates a buffer and an object for each compressed
+record. Avoiding that means parsing its batches here, which is not worth the risk.
