@@ -2,11 +2,13 @@ package io.edgetopk.cli.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterSettings;
 import io.edgetopk.cli.process.ProgramRun;
+import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.QueryClient;
@@ -14,6 +16,7 @@ import io.edgetopk.client.TopKReader;
 import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.QueryAnswer;
 import io.edgetopk.client.api.QuerySpec;
+import io.edgetopk.client.api.RecordRetention;
 import io.edgetopk.client.api.TopK;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +34,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,7 +47,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Queries on real processes. Every answer is compared with a recount of the acknowledged records at the positions that it states. */
+/** Queries and backfills on real processes. Every answer is compared with a recount of the acknowledged records at the positions that it states. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class QueryIT {
     private static final ClientOptions OPTIONS =
@@ -105,7 +109,13 @@ class QueryIT {
         assertThat(cluster.runAdminCommand("c3", "query", "--key", "status", "--match", "client=10.0.0.0"))
                 .contains("RANK", "500");
         assertThat(cluster.runAdminCommand("c3", "records", "show"))
-                .contains("10m", "20GiB", "key,client,status,bytes");
+                .contains("10m", "20GiB", "key,client,status,bytes", "s3");
+        await().atMost(ProgramRun.TIMEOUT)
+                .until(
+                        () -> cluster.fetchResource("c1", "/v1/admin/records", RecordRetention.class)
+                                .siteBytes()
+                                .values(),
+                        sizes -> sizes.size() == 3 && sizes.stream().allMatch(size -> size > 10_000));
         checkRefusal(
                 new QuerySpec(List.of("host"), null, null, null, null, null, null, null, null),
                 "'host' is not retained");
@@ -184,6 +194,170 @@ class QueryIT {
                 .matches(gap -> gap.first() == 1 && gap.last() == lostWatermark);
     }
 
+    @Test
+    void newRankingsStartWithTheRetainedRecords() throws Exception {
+        long firstPosition =
+                events.stream().filter(event -> event.siteId().equals("s1")).count() - 2999;
+        cluster.runAdminCommand(
+                "c1", "rankings", "create", "window", "--key", "client", "--window", "10m", "--exact-counts", "--k", K);
+        cluster.runAdminCommand(
+                "c2", "rankings", "create", "all", "--key", "client", "--backfill", "5m", "--exact-counts", "--k", K);
+        cluster.getSiteIds().forEach(this::postEvents);
+
+        for (String name : List.of("window", "all")) {
+            checkRanking(awaitRanking(name, site -> site.first() <= firstPosition));
+        }
+        var admin = new AdminClient(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS);
+        Map.of(
+                        Map.of("key", "host", "backfill", "1m"),
+                        "retain only key, client",
+                        Map.of("backfill", "11m"),
+                        "for 10m",
+                        Map.of("backfill", "soon"),
+                        "must be none, or a duration")
+                .forEach((definition, cause) -> assertThatThrownBy(
+                                () -> admin.put("/v1/admin/rankings/refused", definition, Object.class))
+                        .hasMessageContaining(cause));
+        assertThatThrownBy(() ->
+                        admin.put("/v1/admin/rankings/all", Map.of("key", "client", "backfill", "6m"), Object.class))
+                .hasMessageContaining("another definition");
+        cluster.runAdminCommand("c2", "rankings", "create", "all", "--key", "client", "--k", K);
+        List.of("window", "all").forEach(this::deleteRanking);
+    }
+
+    @Test
+    @Tag("system")
+    void siteThatIsCutOffFillsItsGapAndLostRecordsStayFlagged() throws Exception {
+        // The cluster's time is known 5 s after an election, and a new retention is complete after as long.
+        Instant settled = Instant.now().plusSeconds(6);
+        await().atMost(ProgramRun.TIMEOUT).until(() -> Instant.now().isAfter(settled));
+        postEvents("s2");
+        cluster.stopNode("s2");
+        for (Path segment : listSegments("s2")) {
+            Files.delete(segment);
+        }
+        cluster.restartNodes(List.of("s2"));
+        waitUntilSitesReport();
+        cluster.getNetwork().partitionNodes(List.of("s3"), cluster.getCoordinatorIds());
+        assertThat(cluster.runAdminCommand(
+                        "c1",
+                        "rankings",
+                        "create",
+                        "window",
+                        "--key",
+                        "client",
+                        "--window",
+                        "10m",
+                        "--exact-counts",
+                        "--k",
+                        K))
+                .contains("counts the retained records from");
+        cluster.runAdminCommand("c1", "rankings", "create", "all", "--key", "client", "--exact-counts", "--k", K);
+        long firstPosition =
+                1 + events.stream().filter(event -> event.siteId().equals("s3")).count();
+        cluster.getSiteIds().forEach(this::postEvents);
+
+        cluster.getNetwork().healAll();
+
+        TopK all = awaitRanking("all", site -> site.gapFirst() == null);
+        checkRanking(all);
+        assertThat(all.sites().get(2).first()).isEqualTo(firstPosition);
+        TopK window = awaitRanking("window", site -> !site.id().equals("s3") || site.first() < firstPosition);
+        checkRanking(window);
+        assertThat(window.countedFrom()).isBefore(window.createdAt());
+        assertThat(window.sites().get(1).gapFirst()).isEqualTo(1);
+        await().atMost(ProgramRun.TIMEOUT)
+                .until(() -> cluster.runAdminCommand("c1", "rankings", "list").contains("incomplete:"));
+        List.of("window", "all").forEach(this::deleteRanking);
+    }
+
+    @Test
+    void networksAndPartsOfTextsMeanTheSameLiveBackfilledAndInAQuery() throws Exception {
+        cluster.runAdminCommand(
+                "c1",
+                "rankings",
+                "create",
+                "networks",
+                "--key",
+                "client/28",
+                "--backfill",
+                "5m",
+                "--exact-counts",
+                "--k",
+                K,
+                "--where",
+                "key!*=login",
+                "--where",
+                "key!^=/9",
+                "--where",
+                "status$=0",
+                "--where",
+                "client not in 10.0.0.16/29");
+        long firstPosition =
+                events.stream().filter(event -> event.siteId().equals("s1")).count() - 2999;
+        cluster.getSiteIds().forEach(this::postEvents);
+        ToIntFunction<Event> lastOctet =
+                event -> Integer.parseInt(event.client().substring("10.0.0.".length()));
+        Predicate<Event> filter = event -> !event.key().contains("login")
+                && !event.key().startsWith("/9")
+                && event.status() != 404
+                && lastOctet.applyAsInt(event) / 8 != 2;
+        Function<Event, String> network = event -> "10.0.0." + lastOctet.applyAsInt(event) / 16 * 16 + "/28";
+
+        checkRanking(awaitRanking("networks", site -> site.first() <= firstPosition), filter, network);
+        String json = cluster.runAdminCommand(
+                "c2",
+                "explain",
+                "10.0.0.16/28",
+                "--ranking",
+                "networks",
+                "--by",
+                "client/30",
+                "--since",
+                start,
+                "--k",
+                K,
+                "--output",
+                "json");
+
+        checkCounts(
+                Json.MAPPER.readValue(json, QueryAnswer.class),
+                filter.and(event -> lastOctet.applyAsInt(event) / 16 == 1),
+                event -> "10.0.0." + lastOctet.applyAsInt(event) / 4 * 4 + "/30",
+                event -> 1);
+        deleteRanking("networks");
+    }
+
+    private TopK awaitRanking(String name, Predicate<TopK.Site> isFilled) {
+        var reader = new TopKReader(cluster.getUrls(cluster.getCoordinatorIds()), OPTIONS, name);
+        return await().atMost(ProgramRun.TIMEOUT)
+                .until(
+                        reader::getTopK,
+                        answer -> answer.status() == TopK.Status.LIVE
+                                && answer.sumSites().watermarkSum() == events.size()
+                                && answer.sites().stream().allMatch(isFilled));
+    }
+
+    private void deleteRanking(String name) {
+        assertThatCode(() -> cluster.runAdminCommand("c1", "rankings", "delete", name))
+                .doesNotThrowAnyException();
+    }
+
+    private void checkRanking(TopK answer) {
+        checkRanking(answer, event -> true, Event::client);
+    }
+
+    private void checkRanking(TopK answer, Predicate<Event> filter, Function<Event, String> key) {
+        Map<String, Long> firsts = answer.sites().stream().collect(Collectors.toMap(TopK.Site::id, TopK.Site::first));
+        Map<String, Long> counts = events.stream()
+                .filter(event -> event.position() >= firsts.get(event.siteId()))
+                .filter(filter)
+                .collect(Collectors.groupingBy(key, Collectors.counting()));
+        assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
+        assertThat(answer.total())
+                .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
+    }
+
     private QuerySpec createQuery() {
         return new QuerySpec(
                 List.of("client"), null, List.of("status>=404"), "bytes", null, null, start.toString(), null, K);
@@ -213,15 +387,19 @@ class QueryIT {
                         .noneMatch(gap -> gap.first() <= event.position() && event.position() <= gap.last()))
                 .filter(filter)
                 .collect(Collectors.groupingBy(key, Collectors.summingLong(weight)));
+        assertThat(answer.ranking()).isNotEmpty().isEqualTo(rankCounts(counts));
+        assertThat(answer.total())
+                .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
+    }
+
+    private static List<TopK.Entry> rankCounts(Map<String, Long> counts) {
         List<TopK.Entry> expected = new ArrayList<>();
         counts.entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed().thenComparing(Map.Entry::getKey))
                 .limit(K)
                 .forEach(count -> expected.add(
                         new TopK.Entry(expected.size() + 1, count.getKey(), count.getValue(), count.getValue())));
-        assertThat(answer.ranking()).isNotEmpty().isEqualTo(expected);
-        assertThat(answer.total())
-                .isEqualTo(counts.values().stream().mapToLong(Long::longValue).sum());
+        return expected;
     }
 
     private void checkRefusal(QuerySpec query, String cause) {
@@ -235,7 +413,7 @@ class QueryIT {
         Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         long first = 1
                 + events.stream().filter(event -> event.siteId().equals(siteId)).count();
-        var body = new StringBuilder("{\"client\": \"no key\"}\n");
+        var body = new StringBuilder("{\"bytes\": 7}\n");
         for (int index = 0; index < 3000; index++) {
             String key = random.nextInt(3) == 0 ? ATTACKED_KEY : "/" + random.nextInt(100);
             String address = "10.0.0." + random.nextInt(1 + random.nextInt(200));

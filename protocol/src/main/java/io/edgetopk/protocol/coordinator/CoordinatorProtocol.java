@@ -78,7 +78,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     private final CoordinatorSettings settings;
     private final ParallelRunner runner;
-    private final int electionTimeoutMs;
+    private final TickSettings tickSettings;
 
     private final AuthenticatedLinks authenticatedLinks = new AuthenticatedLinks();
 
@@ -104,12 +104,12 @@ public final class CoordinatorProtocol implements LinkProtocol {
     }
 
     public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner) {
-        this(settings, runner, DEFAULT_ELECTION_TIMEOUT_MS);
+        this(settings, runner, TickSettings.DEFAULT);
     }
 
-    /** {@code runner} verifies and plans the rankings. The tick leaves time for an election after {@code electionTimeoutMs}. */
-    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, int electionTimeoutMs) {
-        this.electionTimeoutMs = electionTimeoutMs;
+    /** {@code runner} verifies and plans the rankings. */
+    public CoordinatorProtocol(CoordinatorSettings settings, ParallelRunner runner, TickSettings tickSettings) {
+        this.tickSettings = tickSettings;
         this.settings = settings;
         this.runner = runner;
     }
@@ -190,7 +190,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         return runStep(nowMs, output -> {
             if (isSelf) {
                 batcher = new Batcher(state, term, batcher == null ? 0 : batcher.getBatchNumber(), settings, nowMs);
-                leader = new Leader(state, links, batcher, copies, runner, electionTimeoutMs, nowMs, output);
+                leader = new Leader(state, links, batcher, copies, runner, tickSettings, nowMs, output);
             } else {
                 links.values().forEach(link -> link.send(new FollowerNotice(term, knownLeaderId), output));
             }
@@ -318,6 +318,15 @@ public final class CoordinatorProtocol implements LinkProtocol {
     /** Returns the registered sites, in order of id. */
     public List<RegisteredSite> getSites() {
         return state.sites.describeAll();
+    }
+
+    /** Returns the size of the retained records that each site last reported, by id, without the retired sites. */
+    public SortedMap<String, Long> getRetainedBytes() {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        state.sites.getAll().stream()
+                .filter(site -> site.getState() != Answer.SiteState.RETIRED)
+                .forEach(site -> sizes.put(site.id, site.getStatus().retainedBytes()));
+        return sizes;
     }
 
     public RankingCapacity getCapacity() {

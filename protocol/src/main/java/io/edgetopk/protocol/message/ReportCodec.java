@@ -38,6 +38,8 @@ public final class ReportCodec {
         TICK_WITH_STATUS
     }
 
+    private static final int SHIFT_BITS = 6;
+
     private ReportCodec() {}
 
     static void writeReport(BitWriter writer, Report report) {
@@ -97,6 +99,7 @@ public final class ReportCodec {
             writer.writeBits(entry.getKey(), Integer.SIZE - 1);
             entry.getValue().write(writer);
         });
+        writeSize(writer, status.retainedBytes());
         writer.writeBoolean(status.labels() != null);
         if (status.labels() != null) {
             Labels.writeLabels(writer, status.labels());
@@ -112,8 +115,26 @@ public final class ReportCodec {
                 remaining--) {
             eventCounts.put((int) reader.readBits(Integer.SIZE - 1), EventCounts.read(reader));
         }
+
         return new SiteStatus(
-                clockOffsetMs, laggingSenders, eventCounts, reader.readBoolean() ? Labels.readLabels(reader) : null);
+                clockOffsetMs,
+                laggingSenders,
+                eventCounts,
+                readSize(reader),
+                reader.readBoolean() ? Labels.readLabels(reader) : null);
+    }
+
+    private static void writeSize(BitWriter writer, long byteCount) {
+        int shift = byteCount == 0 ? 0 : Long.numberOfTrailingZeros(byteCount);
+        writer.writeUnsigned(byteCount >> shift);
+        if (byteCount > 0) {
+            writer.writeBits(shift, SHIFT_BITS);
+        }
+    }
+
+    private static long readSize(BitReader reader) {
+        long mantissa = reader.readUnsigned();
+        return mantissa == 0 ? 0 : mantissa << reader.readBits(SHIFT_BITS);
     }
 
     private static void writeRankings(BitWriter writer, List<RankingReport> rankings) {
@@ -192,6 +213,7 @@ public final class ReportCodec {
             }
             nextIndex = entry.getKey() + 1;
         }
+        writeSize(writer, status.retainedBytes());
     }
 
     private static StatusChange readStatusChange(BitReader reader) {
@@ -213,7 +235,7 @@ public final class ReportCodec {
             }
             addedCounts.put(index, distinct.get(distinct.size() - 1 - distance));
         }
-        return new StatusChange(clockOffsetMs, laggingSenders, addedCounts);
+        return new StatusChange(clockOffsetMs, laggingSenders, addedCounts, readSize(reader));
     }
 
     /** The last payload needs no length. */

@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
  * @param exactCounts true if each published count must be exact, not only the order
  * @param siteLabels the labels that a site must all have to be ranked
  * @param ttlMs how long after its creation the ranking is deleted, or {@link #NO_TTL}
+ * @param backfillMs how far before its creation the ranking counts from the retained records, or {@link #DEFAULT_BACKFILL}
  */
 public record RankingDefinition(
         RecordProjection projection,
@@ -25,8 +26,13 @@ public record RankingDefinition(
         int k,
         boolean exactCounts,
         SortedMap<String, String> siteLabels,
-        long ttlMs) {
+        long ttlMs,
+        long backfillMs) {
     public static final long NO_TTL = 0;
+
+    /** The whole of a window, and nothing in a ranking over all time. */
+    public static final long DEFAULT_BACKFILL = -1;
+
     public static final String DEFAULT_NAME = "default";
     public static final int DEFAULT_K = 100;
     public static final int MAX_K = 10_000;
@@ -46,7 +52,11 @@ public record RankingDefinition(
         PAST,
         RETENTION,
         /** The time to live precedes the site labels. */
-        TTL
+        TTL,
+        /** The backfill precedes the time to live. */
+        BACKFILL,
+        /** The networks of the key precede the backfill. */
+        NETWORKS
     }
 
     public RankingDefinition {
@@ -56,14 +66,14 @@ public record RankingDefinition(
         Labels.checkLabels("sites", siteLabels);
     }
 
-    /** Creates a definition without a time to live. */
+    /** Creates a definition without a time to live, and with the default backfill. */
     public RankingDefinition(
             RecordProjection projection,
             Window window,
             int k,
             boolean exactCounts,
             SortedMap<String, String> siteLabels) {
-        this(projection, window, k, exactCounts, siteLabels, NO_TTL);
+        this(projection, window, k, exactCounts, siteLabels, NO_TTL, DEFAULT_BACKFILL);
     }
 
     /** Creates a definition over all sites. */
@@ -93,7 +103,7 @@ public record RankingDefinition(
         return DefinitionFields.writeDefinition(this);
     }
 
-    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, {@code ttlMs}, the grace and the rules of its zone. */
+    /** Returns whether {@code other} differs at most in {@code k}, {@code exactCounts}, {@code ttlMs}, {@code backfillMs}, the grace and the rules of its zone. */
     public boolean countsSameEvents(RankingDefinition other) {
         return projection.equals(other.projection)
                 && window.countsSameEvents(other.window)
@@ -108,9 +118,17 @@ public record RankingDefinition(
             names.add(projection.weightField());
         }
         if (window instanceof Window.Past past) {
-            past.matches().forEach(match -> names.addAll(match.keyFields()));
+            past.matches().forEach(match -> names.addAll(match.fields().names()));
         }
         return List.copyOf(names);
+    }
+
+    /** Returns the time from which a ranking that is created at {@code createdAtMs} wants the retained records. */
+    public long computeBackfillStartMs(long createdAtMs) {
+        if (backfillMs == DEFAULT_BACKFILL) {
+            return window.isAllTime() ? createdAtMs : 0;
+        }
+        return Math.max(0, createdAtMs - backfillMs);
     }
 
     /** Returns whether a site with {@code labels} counts and reports this ranking. */
@@ -121,7 +139,7 @@ public record RankingDefinition(
     /** Returns the definition with another window. The counts of a closing period or a query are always exact. */
     public RankingDefinition withWindow(Window newWindow) {
         boolean isFinal = newWindow instanceof Window.Closing || newWindow instanceof Window.Past;
-        return new RankingDefinition(projection, newWindow, k, exactCounts || isFinal, siteLabels, ttlMs);
+        return new RankingDefinition(projection, newWindow, k, exactCounts || isFinal, siteLabels, ttlMs, backfillMs);
     }
 
     public void write(BitWriter writer) {
@@ -133,6 +151,14 @@ public record RankingDefinition(
             writer.writeString(condition.value());
         });
         writer.writeString(projection.weightField() == null ? "" : projection.weightField());
+        if (!projection.key().networks().isEmpty()) {
+            writer.writeEnum(Tag.NETWORKS);
+            KeyFields.Network.writeAll(writer, projection.key().networks());
+        }
+        if (backfillMs != DEFAULT_BACKFILL) {
+            writer.writeEnum(Tag.BACKFILL);
+            writer.writeUnsigned(backfillMs);
+        }
         if (ttlMs != NO_TTL) {
             writer.writeEnum(Tag.TTL);
             writer.writeUnsigned(ttlMs);
@@ -179,13 +205,17 @@ public record RankingDefinition(
             List<Condition> conditions = reader.readList(() ->
                     new Condition(reader.readString(), reader.readEnum(Condition.Operator.class), reader.readString()));
             String weightField = reader.readString();
-            Tag firstTag = reader.readEnum(Tag.class);
-            long ttlMs = firstTag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
-            Tag tag = firstTag == Tag.TTL ? reader.readEnum(Tag.class) : firstTag;
+            Tag tag = reader.readEnum(Tag.class);
+            List<KeyFields.Network> networks = tag == Tag.NETWORKS ? KeyFields.Network.readAll(reader) : List.of();
+            tag = tag == Tag.NETWORKS ? reader.readEnum(Tag.class) : tag;
+            long backfillMs = tag == Tag.BACKFILL ? reader.readUnsigned() : DEFAULT_BACKFILL;
+            tag = tag == Tag.BACKFILL ? reader.readEnum(Tag.class) : tag;
+            long ttlMs = tag == Tag.TTL ? reader.readUnsigned() : NO_TTL;
+            tag = tag == Tag.TTL ? reader.readEnum(Tag.class) : tag;
             SortedMap<String, String> siteLabels = tag == Tag.SITE_LABELS ? Labels.readLabels(reader) : Labels.NONE;
             Window window = switch (tag == Tag.SITE_LABELS ? reader.readEnum(Tag.class) : tag) {
-                case SITE_LABELS, TTL ->
-                    throw new MalformedDataException("the ranking definition repeats its site labels or its ttl");
+                case SITE_LABELS, TTL, BACKFILL, NETWORKS ->
+                    throw new MalformedDataException("the ranking definition repeats an optional setting");
                 case ALL -> Window.ALL;
                 case SLIDING -> new Window.Sliding(reader.readUnsigned(), reader.readUnsigned());
                 case CALENDAR -> new Window.Calendar(reader.readEnum(Window.Period.class), reader.readString());
@@ -196,12 +226,16 @@ public record RankingDefinition(
                 case RETENTION -> new Window.Retention(reader.readUnsigned(), reader.readLong());
             };
             return new RankingDefinition(
-                    new RecordProjection(keyFields, separator, conditions, weightField.isEmpty() ? null : weightField),
+                    new RecordProjection(
+                            new KeyFields(keyFields, separator, networks),
+                            conditions,
+                            weightField.isEmpty() ? null : weightField),
                     window,
                     reader.readInt("k"),
                     reader.readBoolean(),
                     siteLabels,
-                    ttlMs);
+                    ttlMs,
+                    backfillMs);
         } catch (IllegalArgumentException | DateTimeException e) {
             throw new MalformedDataException("invalid ranking definition: " + e.getMessage());
         }

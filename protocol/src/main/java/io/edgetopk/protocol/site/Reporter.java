@@ -1,6 +1,7 @@
 package io.edgetopk.protocol.site;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
+import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.Key;
@@ -20,6 +21,7 @@ import io.edgetopk.protocol.message.Message.PlanUpdate;
 import io.edgetopk.protocol.message.Message.RankingPlan;
 import io.edgetopk.protocol.message.Message.Resume;
 import io.edgetopk.protocol.message.Message.Schedule;
+import io.edgetopk.protocol.message.Message.SiteStatus;
 import io.edgetopk.protocol.message.Message.StatusChange;
 import io.edgetopk.protocol.message.Message.StreamStart;
 import io.edgetopk.protocol.message.MessageCodec;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +47,7 @@ final class Reporter {
     /** A frame waits this long for a certificate in progress. At a loaded site one takes 20 to 65 ms on average. */
     static final long MAX_FRAME_DELAY_MS = 150;
 
-    /** Event counts are for operators, and are sent at most this often. */
+    /** Event counts and sizes are for operators, and are sent at most this often. */
     private static final long STATUS_INTERVAL_MS = 5000;
 
     /** Allows for a tick and a round trip. */
@@ -57,6 +60,7 @@ final class Reporter {
     private final Map<Integer, RankingReporter> rankings = new LinkedHashMap<>();
 
     private final InputProgress input;
+    private final LongSupplier retainedBytes;
     private final LeaderClock clock;
     private final long clusterId;
     private final long sessionNumber;
@@ -80,8 +84,15 @@ final class Reporter {
 
     private long nextStatusMs = Long.MIN_VALUE;
 
-    Reporter(SiteSettings settings, Resume resume, EventClock eventClock, InputProgress input, long nowMs) {
+    Reporter(
+            SiteSettings settings,
+            Resume resume,
+            EventClock eventClock,
+            InputProgress input,
+            LongSupplier retainedBytes,
+            long nowMs) {
         this.input = input;
+        this.retainedBytes = retainedBytes;
         clock = new LeaderClock(resume.schedule(), eventClock, nowMs);
         clusterId = resume.clusterId();
         sessionNumber = resume.sessionNumber();
@@ -277,11 +288,14 @@ final class Reporter {
                         }
                     });
         }
-        if (isUnchanged && addedCounts.isEmpty()) {
+        long size = SiteStatus.roundSize(retainedBytes.getAsLong());
+        if (isUnchanged
+                && addedCounts.isEmpty()
+                && size == requireNonNull(sentStatus).retainedBytes()) {
             return null;
         }
-        nextStatusMs = addedCounts.isEmpty() ? nowMs : nowMs + STATUS_INTERVAL_MS;
-        sentStatus = new StatusChange(clockOffsetMs, laggingSenderCount, addedCounts);
+        nextStatusMs = addedCounts.isEmpty() && size == 0 ? nowMs : nowMs + STATUS_INTERVAL_MS;
+        sentStatus = new StatusChange(clockOffsetMs, laggingSenderCount, addedCounts, size);
         return sentStatus;
     }
 }

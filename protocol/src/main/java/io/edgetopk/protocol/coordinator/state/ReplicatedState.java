@@ -377,7 +377,7 @@ public final class ReplicatedState {
                 || command instanceof DeleteRanking
                 || command instanceof Command.UpdateQueries
                 || command instanceof UpdatePeriods) {
-            return applyCatalogChange(command, stamp.epochMs());
+            return applyCatalogChange(command, stamp);
         } else if (command instanceof Command.Revoke revoke) {
             return clusterId == 0 ? NOT_INITIALIZED : new SiteRevocations(rankings, sites).revoke(revoke);
         } else if (command instanceof Command.CreateToken create) {
@@ -393,7 +393,8 @@ public final class ReplicatedState {
         return command instanceof Reset reset ? sites.reset(site, reset.discardsReports()) : sites.retire(site);
     }
 
-    private @Nullable String applyCatalogChange(Command command, long createdAtMs) {
+    private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
+        long createdAtMs = stamp.epochMs();
         if (clusterId == 0) {
             return NOT_INITIALIZED;
         } else if (rollbackCheck.isWithholding()) {
@@ -411,7 +412,7 @@ public final class ReplicatedState {
             return refusal;
         }
         return command instanceof PutRanking put
-                ? rankings.putRanking(put, sites.versionEra, createdAtMs, sites.getAll())
+                ? rankings.putRanking(put, sites.versionEra, createdAtMs, clock.confirmsTime(stamp), sites.getAll())
                 : rankings.deleteRanking(((DeleteRanking) command).name(), sites.versionEra);
     }
 
