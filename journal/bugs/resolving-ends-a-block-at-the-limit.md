@@ -5,6 +5,6 @@
   allows a delay above 5 s only to an answer that names the limit. No count was wrong.
 - **Cause:** the planner released the watched keys to try again. Every site then had less than half of its capacity, and a window has no dormant keys,
   so `Publication` no longer kept `state_limit`. The proof took two more rounds.
-- **Not fixed.** The reason is replicated state, and the manual's advice for `resolving`, to wait, is right here. Keeping `state_limit` until
-  the next proof would also keep it after an operator has raised the limit. The check was not loosened.
-- **Test:** `KnownBlockedReasonTest`, an expected failure.
+- **Fix:** `resolving` no longer replaces `state_limit` before the next proof. That was first rejected, because the reason then also stays after an operator has
+  raised the limit. But it stays only for the rounds that end the block, and the limit did cause that answer's delay. A second seed, one of 300, had shown the same. The check is unchanged.
+- **Test:** `BlockedReasonTest`.

@@ -54,7 +54,7 @@ public final class NamingPolicy {
     private Targets completed = Targets.NONE;
     private long changedAtMs = Long.MIN_VALUE;
 
-    /** Call before {@link Planner#update}. Moves the target of each marked locator to the name that the sites have sent for it. */
+    /** Call before {@link Planner#update}. Moves the target of each marked locator to the largest name that the sites have sent for it. */
     public void prepareUpdate(PlannerInput input, Planner planner, Locators function) {
         balance.update(input, completed.limits().allowsLocators());
         if (completed.markedLocators().isEmpty()) {
@@ -62,6 +62,7 @@ public final class NamingPolicy {
         }
         Map<Key, Target> names = new LinkedHashMap<>();
         Set<Key> replaced = new HashSet<>();
+        Set<Key> namedLocators = new HashSet<>();
         Set<Key> stillNeeded = new HashSet<>();
         for (Bounds bounds : input.reachableResult().candidates()) {
             Key locator = function.computeLocator(bounds.key());
@@ -70,7 +71,10 @@ public final class NamingPolicy {
                     : null;
             if (target != null && bounds.key().isLocator()) {
                 stillNeeded.add(locator);
-            } else if (target != null && !completed.watchList().containsKey(bounds.key()) && replaced.add(locator)) {
+            } else if (target != null
+                    && namedLocators.add(locator)
+                    && !completed.watchList().containsKey(bounds.key())) {
+                replaced.add(locator);
                 names.put(bounds.key(), new Target(target.guard(), null, 0));
             }
         }

@@ -104,7 +104,8 @@ final class YoungPlanner {
             return bounds -> true;
         }
         boolean expectsLocators = certificates.stream()
-                        .allMatch(certificate -> certificate.coverage().findsLocators())
+                        .allMatch(certificate -> certificate.planEpoch() == 0
+                                || certificate.coverage().findsLocators())
                 && !NamingPolicy.isKthCountTooSmall(
                         input.reachableResult(),
                         certificates.stream()

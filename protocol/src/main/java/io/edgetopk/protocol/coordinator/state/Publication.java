@@ -151,12 +151,12 @@ public final class Publication {
                 ? null
                 : new Blockage(answer.blockedReason(), answer.blockedBy());
         Blockage current = scope.explainBlockage(table);
-        // Keys that become dormant free capacity temporarily, which does not mean that the limit is gone.
+        // The rounds that end a block at the limit are not its cause. And keys that become dormant free capacity only
+        // temporarily.
         boolean staysAtLimit = previous != null
                 && previous.reason() == Answer.BlockedReason.STATE_LIMIT
                 && (current.reason() == Answer.BlockedReason.RESOLVING
-                        || current.reason() == Answer.BlockedReason.LINK_LIMIT)
-                && scope.isNearStateLimit();
+                        || (current.reason() == Answer.BlockedReason.LINK_LIMIT && scope.isNearStateLimit()));
         return staysAtLimit ? previous : current;
     }
 

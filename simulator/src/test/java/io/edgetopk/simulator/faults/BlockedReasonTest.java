@@ -1,15 +1,16 @@
 package io.edgetopk.simulator.faults;
 
-import static io.edgetopk.simulator.core.Scheduler.SECOND_US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Answer.BlockedReason;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.simulator.check.Event;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,29 +19,25 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/**
- * An open bug: in the last rounds of a block at the limit on entries, the answer names {@code resolving}, although the
- * limit has caused its delay. {@link Liveness} does not allow that. The test asserts the symptom.
- */
-final class KnownBlockedReasonTest {
+/** The last rounds of a block at the limit on entries must not hide that the limit has caused its delay. */
+final class BlockedReasonTest {
     private static final int KEY_COUNT = 637;
     private static final int MAX_TRACKED_ENTRIES = 600;
 
-    /** What {@link Liveness} allows at a low limit for an answer that does not name it. */
-    private static final long MAX_DELAY_US = 5 * SECOND_US;
-
-    /** About one stream in four shows it, so the search ends at the first. */
+    /** About one stream in four ends a block with rounds at sites that have room again. */
     @Test
-    void knownBugAnswerThatEntryLimitHasDelayedNamesResolving() throws IOException {
-        long delayUs = 0;
-        for (int seed = 1; seed <= 100 && delayUs <= MAX_DELAY_US; seed++) {
-            delayUs = measureMaxDelayAfterStateLimitUs(seed);
+    void answerThatEntryLimitHasDelayedNamesItUntilTheProof() throws IOException {
+        int blockCount = 0;
+        for (int seed = 1; seed <= 16; seed++) {
+            List<BlockedReason> reasons = listReasonsAfterStateLimit(seed);
+            assertThat(reasons).as("seed=%d", seed).doesNotContain(BlockedReason.RESOLVING);
+            blockCount += reasons.isEmpty() ? 0 : 1;
         }
-        assertThat(delayUs).isGreaterThan(MAX_DELAY_US);
+        assertThat(blockCount).isPositive();
     }
 
-    /** Returns the largest delay of an answer whose reason has changed from {@code state_limit} to {@code resolving}, or 0. */
-    private static long measureMaxDelayAfterStateLimitUs(int seed) throws IOException {
+    /** Returns the reason of each blocked answer that follows one with {@code state_limit}. */
+    private static List<BlockedReason> listReasonsAfterStateLimit(int seed) throws IOException {
         var random = new Random(seed);
         var cluster = new ScriptedCluster(seed, 3, 200, new CoordinatorSettings(2, false, MAX_TRACKED_ENTRIES));
         var hourly = RankingDefinition.fromFields(Map.of("window", "hour"));
@@ -50,15 +47,15 @@ final class KnownBlockedReasonTest {
                         Key.of("k" + eventCount.getAndIncrement() % KEY_COUNT), 1 + random.nextInt(1 << 20)))
                 .limit(2L * (siteIndex + 1))
                 .toList();
-        long maxDelayUs = 0;
+        List<BlockedReason> reasons = new ArrayList<>();
         boolean wasAtLimit = false;
         for (int step = 0; step < 400; step++) {
             Answer answer = cluster.runStep("hourly", traffic);
-            if (wasAtLimit && answer.blockedReason() == Answer.BlockedReason.RESOLVING) {
-                maxDelayUs = Math.max(maxDelayUs, cluster.getDelayUs(answer, 0));
+            if (wasAtLimit && answer.blockedReason() != null) {
+                reasons.add(answer.blockedReason());
             }
-            wasAtLimit = answer != null && answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT;
+            wasAtLimit = answer != null && answer.blockedReason() == BlockedReason.STATE_LIMIT;
         }
-        return maxDelayUs;
+        return reasons;
     }
 }
