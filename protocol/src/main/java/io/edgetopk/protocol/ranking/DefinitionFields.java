@@ -24,7 +24,8 @@ final class DefinitionFields {
             "k",
             "exact_counts",
             "sites",
-            "ttl");
+            "ttl",
+            "backfill");
 
     private final Map<String, ?> fields;
 
@@ -46,13 +47,14 @@ final class DefinitionFields {
                 reader.readValue("k", Integer.class, "an integer", RankingDefinition.DEFAULT_K),
                 reader.readValue("exact_counts", Boolean.class, "true or false", false),
                 reader.readSiteLabels(),
-                reader.readTtl());
+                reader.readTtl(),
+                reader.readBackfill());
     }
 
     static Map<String, Object> writeDefinition(RankingDefinition definition) {
         Map<String, Object> fields = new LinkedHashMap<>();
         RecordProjection projection = definition.projection();
-        fields.put("key", projection.keyFields());
+        fields.put("key", projection.key().listTexts());
         fields.put("separator", projection.separator());
         fields.put(
                 "where",
@@ -78,6 +80,11 @@ final class DefinitionFields {
         if (definition.ttlMs() != RankingDefinition.NO_TTL) {
             fields.put("ttl", Durations.formatDuration(definition.ttlMs()));
         }
+        if (definition.backfillMs() != RankingDefinition.DEFAULT_BACKFILL) {
+            fields.put(
+                    "backfill",
+                    definition.backfillMs() == 0 ? "none" : Durations.formatDuration(definition.backfillMs()));
+        }
         return fields;
     }
 
@@ -85,8 +92,7 @@ final class DefinitionFields {
         Object weight = fields.get("weight");
         boolean isUnweighted = weight == null || weight.toString().equals("1");
         return new RecordProjection(
-                readTexts("key", RecordProjection.KEY.keyFields()),
-                readText("separator", ""),
+                KeyFields.parse(readTexts("key", RecordProjection.KEY.keyFields()), readText("separator", "")),
                 readTexts("where", List.of()).stream().map(Condition::parse).toList(),
                 isUnweighted ? null : readValue("weight", String.class, "the name of a field", ""));
     }
@@ -146,6 +152,15 @@ final class DefinitionFields {
             throw createError("ttl", fields.get("ttl"), expected);
         }
         return ttlMs;
+    }
+
+    private long readBackfill() {
+        if (fields.get("backfill") == null) {
+            return RankingDefinition.DEFAULT_BACKFILL;
+        }
+        return readText("backfill", "").equalsIgnoreCase("none")
+                ? 0
+                : readDuration("backfill", "none, or a duration such as 10m");
     }
 
     private long readGrace() {

@@ -26,7 +26,8 @@ class ReportCodecTest {
         SortedMap<Integer, EventCounts> addedCounts = new TreeMap<>();
         IntStream.range(0, 100).forEach(index -> addedCounts.put(index, new EventCounts(300_000 + index / 50, 0, 0)));
 
-        assertThat(encodeTick(List.of(), new StatusChange(0, 0, addedCounts))).hasSizeLessThan(50);
+        assertThat(encodeTick(List.of(), new StatusChange(0, 0, addedCounts, 0)))
+                .hasSizeLessThan(50);
     }
 
     @Test
@@ -42,7 +43,11 @@ class ReportCodecTest {
                 rankings.add(new RankingReport(index, sealAgeMs, random.nextInt(5) / 4, isExtraCut));
                 addedCounts.put(index, new EventCounts(random.nextInt(-1, 2), random.nextInt(-1, 1), 0));
             }
-            var status = new StatusChange(random.nextInt(-5000, 5000), random.nextInt(3), addedCounts);
+            var status = new StatusChange(
+                    random.nextInt(-5000, 5000),
+                    random.nextInt(3),
+                    addedCounts,
+                    (long) random.nextInt(64) << random.nextInt(40));
 
             var decoded = (Report) MessageCodec.decode(encodeTick(rankings, status));
 

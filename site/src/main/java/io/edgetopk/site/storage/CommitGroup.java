@@ -12,6 +12,7 @@ import io.edgetopk.site.storage.dedup.StreamRange;
 import io.edgetopk.site.storage.dedup.StreamState;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Disk;
+import io.edgetopk.site.storage.retained.BackfillStep;
 import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.site.storage.retained.RetainedBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -130,7 +131,15 @@ final class CommitGroup implements SenderStates {
             addResult(new AppendResult.Refused(AppendResult.Reason.MERGE_CONFLICT, message), callback);
             return;
         }
-        addResult(new MergeEncoder(state, records).writeStep(step), callback);
+        addResult(new MergeEncoder(state, records, encoder).writeStep(step), callback);
+    }
+
+    /** Adds the counts of {@code step} to {@code ranking}. The step must be alone in its group. */
+    void addBackfillStep(RankingCounts ranking, BackfillStep step, Consumer<AppendResult> callback) {
+        LogRecords.writeBackfillStep(
+                records, ranking.getNumber(), step.getFirst(), state.widenPriorTime(step.getPriorTimeMs()));
+        encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
+        addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
     }
 
     void addResult(AppendResult result, Consumer<AppendResult> callback) {
@@ -347,7 +356,8 @@ final class CommitGroup implements SenderStates {
         }
     }
 
-    private long getMaxEventTimeMs() {
+    /** Returns an upper bound on the times of all events after this group. */
+    long getMaxEventTimeMs() {
         return Math.max(state.getMaxEventTimeMs(), maxEventTimeMs);
     }
 

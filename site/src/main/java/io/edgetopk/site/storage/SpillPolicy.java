@@ -80,6 +80,11 @@ final class SpillPolicy {
         minAvailablePageBytes = Math.min(minAvailablePageBytes, settings.getAvailablePageBytes());
     }
 
+    /** Returns true from the time that the tables are full until their spill has ended. */
+    boolean isSpillPending() {
+        return isFull() || counts.hasFrozenTables();
+    }
+
     boolean isPlanning() {
         return planTask != null;
     }

@@ -1,10 +1,13 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.Labels;
+import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.dedup.SenderTable;
+import io.edgetopk.site.storage.disk.ByteReader;
+import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.run.ColumnSelector;
@@ -28,6 +31,18 @@ final class StoreState implements Closeable {
     private BatchTimes batchTimes = BatchTimes.NONE;
     private long maxEventTimeMs;
     private boolean hasPurgedQueries;
+
+    /** In all rankings. It tells apart the cuts of one watermark. */
+    private long backfillStepCount;
+
+    /** A wrong clock may have dated the retained records up to this position. */
+    private long mistimedWatermark;
+
+    /** No true or given time of those records is later. */
+    private long mistimedUntilMs;
+
+    /** The positions up to this one were saved with other labels. */
+    private long relabelledWatermark;
 
     StoreState(StoreDirectory directory, PageMemory memory, long logId, long hashSeed) {
         this.logId = logId;
@@ -107,6 +122,58 @@ final class StoreState implements Closeable {
 
     void raiseMaxEventTime(long timeMs) {
         maxEventTimeMs = Math.max(maxEventTimeMs, timeMs);
+    }
+
+    void countBackfillStep() {
+        backfillStepCount++;
+    }
+
+    /** Returns the number from which on cuts include the events that are added now. */
+    long getRevision() {
+        return watermark + backfillStepCount;
+    }
+
+    Cut sealCut(RankingCounts ranking) {
+        return ranking.sealCut(watermark, backfillStepCount);
+    }
+
+    /** Returns the last position that no backfill may add to {@code ranking}. */
+    long getBackfillLimit(RankingCounts ranking) {
+        return Math.max(mistimedWatermark, ranking.getDefinition().siteLabels().isEmpty() ? 0 : relabelledWatermark);
+    }
+
+    /** No true or given time of the positions up to {@code lastPosition} is after {@code untilMs}. */
+    void markMistimed(long lastPosition, long untilMs) {
+        mistimedWatermark = lastPosition;
+        mistimedUntilMs = lastPosition == 0 ? 0 : Math.max(mistimedUntilMs, untilMs);
+    }
+
+    /** Returns a bound on the true times of the positions before some point, whose given times are at most {@code priorTimeMs}. */
+    long widenPriorTime(long priorTimeMs) {
+        return Math.max(priorTimeMs, mistimedUntilMs);
+    }
+
+    /** Call before the history takes {@code next}, which applies from the position {@code first} on. */
+    void detectRelabelling(Registration next, long first) {
+        if (history.getRegistration()
+                .filter(saved -> !saved.labels().equals(next.labels()))
+                .isPresent()) {
+            relabelledWatermark = first - 1;
+        }
+    }
+
+    void writeBackfillState(ByteWriter output) {
+        output.writeVarint(backfillStepCount);
+        output.writeVarint(mistimedWatermark);
+        output.writeVarint(mistimedUntilMs);
+        output.writeVarint(relabelledWatermark);
+    }
+
+    void readBackfillState(ByteReader input) {
+        backfillStepCount = input.readVarint();
+        mistimedWatermark = input.readVarint();
+        mistimedUntilMs = input.readVarint();
+        relabelledWatermark = input.readVarint();
     }
 
     long getWatermark() {
