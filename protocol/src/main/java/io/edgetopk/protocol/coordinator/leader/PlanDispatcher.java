@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
@@ -44,7 +45,7 @@ final class PlanDispatcher {
         }
     }
 
-    /** One site's plans for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
+    /** One site's first plans or those for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
     private static final class SitePlans implements Runnable {
         final Session session;
         final Output output = Output.create();
@@ -52,10 +53,12 @@ final class PlanDispatcher {
         final BitSet planned = new BitSet();
 
         final BitSet incomplete = new BitSet();
+        private final List<Runnable> firstPlanTasks;
         private final List<PlannerRun> runs;
         private final long nowMs;
 
-        SitePlans(Session session, List<PlannerRun> runs, long nowMs) {
+        SitePlans(Session session, List<Runnable> firstPlanTasks, List<PlannerRun> runs, long nowMs) {
+            this.firstPlanTasks = firstPlanTasks;
             this.session = session;
             this.runs = runs;
             this.nowMs = nowMs;
@@ -63,6 +66,7 @@ final class PlanDispatcher {
 
         @Override
         public void run() {
+            firstPlanTasks.forEach(Runnable::run);
             for (int index = 0; index < runs.size(); index++) {
                 RankingLeader ranking = runs.get(index).ranking;
                 if (session.hasRanking(ranking.state.id)) {
@@ -119,9 +123,11 @@ final class PlanDispatcher {
     /** Returns by when a ranking's part of a report should be verified. */
     long handleReport(Session session, int rankingId, boolean isCurrentTick, boolean isExtraCut, long nowMs) {
         RankingLeader ranking = getRanking(rankingId);
-        boolean isReply = !session.getPlanStream(rankingId).hasUnansweredUrgentPlan();
-        long dueMs = ranking.handleReport(session.getSiteId(), isReply, isCurrentTick, schedule, nowMs);
-        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), schedule, nowMs) : dueMs;
+        PlanStream stream = session.getPlanStream(rankingId);
+        long number = stream.countReport();
+        long dueMs = ranking.handleReport(
+                session.getSiteId(), number, !stream.hasUnansweredUrgentPlan(), isCurrentTick, schedule, nowMs);
+        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), number, schedule, nowMs) : dueMs;
     }
 
     private RankingLeader getRanking(int rankingId) {
@@ -148,7 +154,7 @@ final class PlanDispatcher {
             }
             sendDuePlans(session, nowMs, output);
         }
-        started.forEach(ranking -> startRound(ranking, sessions, nowMs));
+        started.forEach(ranking -> startRound(ranking, sessions, /* isResolution= */ false, nowMs));
     }
 
     void endSession(Session session) {
@@ -157,7 +163,8 @@ final class PlanDispatcher {
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
-    void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
+    void handleCommitted(
+            List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs, long readUntilMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = false;
@@ -166,9 +173,15 @@ final class PlanDispatcher {
                 Session session = sessions.get(certify.siteId());
                 for (NextCertificate next : certify.certificates()) {
                     certifiedIds.add(next.rankingId());
-                    RankingState ranking = registry.find(next.rankingId());
+                    RankingState ranking = next.adoptedPlans().isEmpty() ? null : registry.find(next.rankingId());
                     if (session != null && ranking != null) {
                         session.handleCommitted(ranking);
+                        if (session.hasRanking(ranking.id)) {
+                            getRanking(ranking.id)
+                                    .handleCommitted(
+                                            certify.siteId(),
+                                            session.getPlanStream(ranking.id).countCommittedReport());
+                        }
                     }
                 }
             } else {
@@ -182,10 +195,12 @@ final class PlanDispatcher {
                             && (ranking.hasIncompletePlans || !ranking.planner.canIgnoreReports(nowMs)))) {
                 ranking.markChanged();
             }
-            ranking.planner.handleCommitted(nowMs);
+            ranking.planner.handleCommitted();
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
+            if (!awaitsFirstSession
+                    && !batcher.hasBacklog()
+                    && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
                 if (ranking.planner.canKeepInheritedRules()
                         && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
                     ranking.markChanged();
@@ -220,14 +235,15 @@ final class PlanDispatcher {
                     .map(ranking -> requestFirstReport(session, ranking, nowMs))
                     .toList());
         }
-        runner.runAll(planTasks.stream()
-                .<Runnable>map(tasks -> () -> tasks.forEach(Runnable::run))
-                .toList());
+        runSiteTasks(
+                IntStream.range(0, sessions.size())
+                        .mapToObj(index -> new SitePlans(sessions.get(index), planTasks.get(index), List.of(), nowMs))
+                        .toList(),
+                output);
         for (Session session : sessions) {
             rankings.values().stream()
                     .filter(ranking -> session.hasRanking(ranking.state.id))
                     .forEach(ranking -> recordIncompletePlan(session, ranking));
-            sendDuePlans(session, nowMs, output);
             awaitReports(session, nowMs);
         }
     }
@@ -251,7 +267,11 @@ final class PlanDispatcher {
             List<Session> waiting = List.copyOf(sendingSessions);
             sendingSessions.clear();
             nextSendMs = Long.MAX_VALUE;
-            waiting.forEach(session -> sendDuePlans(session, nowMs, output));
+            runSiteTasks(
+                    waiting.stream()
+                            .map(session -> new SitePlans(session, List.of(), List.of(), nowMs))
+                            .toList(),
+                    output);
         }
     }
 
@@ -273,7 +293,8 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
                     entry.id(),
-                    id -> new RankingLeader(registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry)));
+                    id -> new RankingLeader(
+                            registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry, runner)));
         }
     }
 
@@ -349,13 +370,9 @@ final class PlanDispatcher {
             return;
         }
         List<SitePlans> sites = sessions.stream()
-                .map(session -> new SitePlans(session, runs, nowMs))
+                .map(session -> new SitePlans(session, List.of(), runs, nowMs))
                 .toList();
-        runner.runAll(List.copyOf(sites));
-        for (SitePlans site : sites) {
-            output.addAll(site.output);
-            scheduleWaitingPlans(site.session);
-        }
+        runSiteTasks(sites, output);
         for (int index = 0; index < runs.size(); index++) {
             List<Session> receivers = new ArrayList<>();
             boolean isIncomplete = false;
@@ -367,6 +384,14 @@ final class PlanDispatcher {
             }
             runs.get(index).ranking.hasIncompletePlans = isIncomplete;
             recordPlans(runs.get(index), receivers, nowMs);
+        }
+    }
+
+    private void runSiteTasks(List<SitePlans> sites, Output output) {
+        runner.runAll(List.copyOf(sites));
+        for (SitePlans site : sites) {
+            output.addAll(site.output);
+            scheduleWaitingPlans(site.session);
         }
     }
 
@@ -393,18 +418,19 @@ final class PlanDispatcher {
         if (!receivers.isEmpty() && run.decision.isUrgent()) {
             receivers.forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            startRound(run.ranking, receivers, nowMs);
+            startRound(run.ranking, receivers, /* isResolution= */ true, nowMs);
         } else if (!receivers.isEmpty()) {
             planCount++;
         }
     }
 
-    private void startRound(RankingLeader ranking, Collection<Session> sessions, long startMs) {
+    private void startRound(RankingLeader ranking, Collection<Session> sessions, boolean isResolution, long startMs) {
         ranking.startRound(
                 sessions.stream()
                         .filter(session -> canReport(ranking, session))
                         .map(Session::getSiteId)
                         .toList(),
+                isResolution,
                 startMs + schedule.getReportTimeoutMs());
     }
 

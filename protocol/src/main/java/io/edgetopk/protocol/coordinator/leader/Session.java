@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
@@ -33,10 +34,10 @@ import io.edgetopk.protocol.message.TickTimeCoder;
 import io.edgetopk.protocol.ranking.CatalogDelta;
 import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -56,7 +57,12 @@ final class Session {
         final PlanStream plans;
         final DelayMonitor.Cuts cuts = new DelayMonitor.Cuts(Session.this);
         long sequence;
-        OptionalLong sealedAtMs = OptionalLong.empty();
+        boolean hasCut;
+        long sealedAtMs;
+
+        /** The session's {@link #reportCount} at this ranking's last report. */
+        long reportNumber;
+
         EventCounts eventCounts = EventCounts.ZERO;
 
         RankingChannel(int index, int rankingId, StreamId streamId, PlanStream plans, long sequence) {
@@ -74,14 +80,16 @@ final class Session {
     private final int generation;
     private final TickTimeCoder timeCoder;
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
-    private final KeyNames names;
+    private final ReportKeyDecoder keyDecoder;
     private final PlanSender planSender;
+    private final RowPool rowPool;
 
     /** By index. It keeps a deleted ranking for as long as the replicated state can decode its reports. */
-    private final Map<Integer, RankingChannel> channels = new HashMap<>();
+    private final Int2ObjectMap<RankingChannel> channels = new Int2ObjectOpenHashMap<>();
 
-    private final Map<Integer, RankingChannel> channelsByRankingId = new HashMap<>();
+    private final Int2ObjectMap<RankingChannel> channelsByRankingId = new Int2ObjectOpenHashMap<>();
     private int nextIndex;
+    private long reportCount;
     private boolean isConfirmed;
     private long reportedAtMs = RankedSite.UNKNOWN_TIME;
     private long tickAgeMs;
@@ -97,14 +105,15 @@ final class Session {
         this.link = link;
         this.number = number;
         term = state.getTerm();
+        rowPool = state.rowPool;
         generation = site.getGeneration();
         toldVersion = link.hello().publishedVersion();
         timeCoder = new TickTimeCoder(schedule.leaderTimeMs());
         sentSchedule = schedule;
         sentCatalog = state.rankings.getCatalog();
         rateLimit = link.hello().linkBytesPerSecond();
-        names = new KeyNames(keyCache::intern);
-        planSender = new PlanSender(link, number, names);
+        keyDecoder = new ReportKeyDecoder(new KeyNames(keyCache::intern));
+        planSender = new PlanSender(link, number, keyDecoder::getNames);
         List<StreamStart> starts = addChannels(state.rankings);
         int resumeBytes = link.send(
                 new Resume(
@@ -126,7 +135,7 @@ final class Session {
 
     /** Tells the site of the catalog, and returns the ids of the rankings that start with it. */
     List<Integer> updateCatalog(RankingRegistry rankings, Output output) {
-        channelsByRankingId.keySet().removeIf(id -> rankings.find(id) == null);
+        channelsByRankingId.keySet().removeIf((int id) -> rankings.find(id) == null);
         channels.values()
                 .removeIf(channel -> !hasRanking(channel.rankingId) && !rankings.deleted.contains(channel.rankingId));
         int firstIndex = nextIndex;
@@ -220,12 +229,14 @@ final class Session {
                 && parts.get(0).rankingIndex() < nextIndex
                 && !channels.containsKey(parts.get(0).rankingIndex())) {
             return List.of(); // It has waited in the bulk lane since before its ranking was deleted.
-        } else if (parts.stream().map(RankingReport::rankingIndex).distinct().count() < parts.size()) {
-            throw new MalformedDataException("the report has two certificates of one ranking");
         }
-        return parts.stream()
-                .map(part -> createNextCertificate(part, tickTimeMs))
-                .toList();
+        reportCount++;
+        long clockGainMs = roundTrip.getClockGainMs();
+        List<NextCertificate> certificates = new ArrayList<>(parts.size());
+        for (RankingReport part : parts) {
+            certificates.add(createNextCertificate(part, tickTimeMs - clockGainMs));
+        }
+        return certificates;
     }
 
     /**
@@ -248,12 +259,15 @@ final class Session {
 
     /** Returns true if {@code report} has a ranking that was deleted too long ago to decode it, as after a pause of the site. */
     boolean hasForgottenRanking(Report report) {
+        if (channels.size() == nextIndex) {
+            return false;
+        }
         return report.rankings().stream()
                 .anyMatch(part -> part.rankingIndex() < nextIndex && !channels.containsKey(part.rankingIndex()));
     }
 
-    KeyNames getNames() {
-        return names;
+    ReportKeyDecoder getKeyDecoder() {
+        return keyDecoder;
     }
 
     /** Returns the log records of {@code report}, which has {@code certificates} and {@code keys}. */
@@ -319,19 +333,20 @@ final class Session {
         RankingChannel channel = channels.get(report.rankingIndex());
         if (channel == null) {
             throw new MalformedDataException("rankingIndex=" + report.rankingIndex() + " is not in the session");
+        } else if (channel.reportNumber == reportCount) {
+            throw new MalformedDataException("the report has two certificates of one ranking");
         } else if (report.sealAgeMs() != RankingReport.SAME_CUT) {
-            channel.sealedAtMs = OptionalLong.of(
-                    report.sealAgeMs() < 0
-                            ? RankedSite.UNKNOWN_TIME
-                            : tickTimeMs - report.sealAgeMs() - roundTrip.getClockGainMs());
+            channel.hasCut = true;
+            channel.sealedAtMs = report.sealAgeMs() < 0 ? RankedSite.UNKNOWN_TIME : tickTimeMs - report.sealAgeMs();
+        } else if (!channel.hasCut) {
+            throw new MalformedDataException("the first report of a ranking must seal a cut");
         }
-        long sealedAtMs = channel.sealedAtMs.orElseThrow(
-                () -> new MalformedDataException("the first report of a ranking must seal a cut"));
+        channel.reportNumber = reportCount;
         return new NextCertificate(
                 channel.rankingId,
                 channel.streamId,
                 ++channel.sequence,
-                sealedAtMs,
+                channel.sealedAtMs,
                 channel.plans.takeAdoptedPlans(report.adoptedPlanCount()));
     }
 
@@ -354,7 +369,8 @@ final class Session {
         boolean continuesStream = site.isContinuedBy(streamId);
         Certificate base = continuesStream ? site.getCertificate() : Certificate.EMPTY;
         int keyByteBudget = Math.min(link.hello().linkBytesPerSecond(), MAX_PLAN_KEY_BYTES / rankingCount);
-        PlanStream plans = new PlanStream(streamId, continuesStream ? site::getCertificate : () -> base, keyByteBudget);
+        PlanStream plans =
+                new PlanStream(streamId, continuesStream ? site::getCertificate : () -> base, keyByteBudget, rowPool);
         RankingChannel channel =
                 new RankingChannel(nextIndex++, rankingId, streamId, plans, continuesStream ? site.getSequence() : 0);
         channels.put(channel.index, channel);
