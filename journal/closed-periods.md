@@ -57,3 +57,23 @@ cold starts, and each change of the catalog restarted all sessions.
 
 With every clock moved by libfaketime and one of three sites down for three hours, those three periods were final and exact 4.2 s after the
 site's start.
+
+## The bytes of a closing
+
+0.4.0 spent about 17 kB of each site in the 10 s of a closing, at 400 sites. I had planned a proof that starts from the live ranking's last certificates. Measuring first showed
+that the [first report's limit of 3k keys](start-in-one-round.md) had already removed most of it, so I did not build that.
+
+`benchmarks/wan hour-closed hour-open --sites 50`, seed 1. Their difference is 3.6 kB a site, and 3.9 at 100 sites:
+
+| Cause | kB |
+|---|---|
+| The 300 keys of the first report. Nearly all are numbers that the link knows | 1.2 |
+| Their counts, the coverage, and one round with its plan | 0.6 |
+| Two updates of the catalog, each on both paths | 0.8 |
+| The copies of the answer at three sites, as a mean of 50 | 0.1 |
+| Packet headers, acknowledgements and repairs | 0.9 |
+
+I had expected a link to forget the keys' numbers within a whole hour. After 3,600 simulated seconds at 3 sites the payload was the same 1.8 kB.
+
+On real processes (`benchmarks/kernel-counters hour-closed 4`), against the mean of the 10 s before and after: 14.6 kB with 0.4.0, and 8.8 and 9.1 kB in two runs now. Three of those four
+sites get a copy of 4.7 kB. With its simulated overhead of 0.8 kB that is 4.1 kB of each figure, and a hundredth of that at 400 sites. So a closing fell from **10.5 to about 4.9 kB**.

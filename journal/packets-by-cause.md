@@ -39,6 +39,9 @@ A tick of several frames ended with an empty one, sent twice, so that a gap reve
 another follows (`Delivery.CONTINUED`), in a code of the header that was free. Those frames fell to 2.4 bytes a second. The last frame's loss is noticed up to 75 ms
 later at 256 kbit/s, because a segment of the bulk lane may come between the two. The longest delays of two seeds were 1.84 and 1.88 s before, and 1.85 and 1.77 s after.
 
+At 300 ms and 1% loss (6 sites, four seeds), 5 of 400 seconds had a delay over 2 s before, and 2 after. One run at 12 sites had 2.75 s, in a tick in which all 32 windows
+lost a pane and one link lost two datagrams: a response repeats only the first of a burst's missing frames.
+
 My first version dropped the mark when a frame was repeated. A lost first and second frame would then have waited for the next tick, in 4% of the ticks at 400 sites.
 
 ## Seeds that no tuning used
@@ -59,3 +62,19 @@ Both changes, at 24 sites, as the mean of seeds 7001 and 7002: requests and resp
 | Fewer false verdicts of `LOSSY` | Calculated: at 1% loss a link sends twice for 2% of the time. A higher threshold would delay the copies that 5% loss needs |
 
 One datagram a tick takes 45 bytes, of which 28 are IP and UDP and 12 the tag. With heartbeats, probes and the repair of 1% loss, `one` cannot go below about 62 before its first count.
+
+## The kernel's count
+
+`benchmarks/kernel-counters SCENARIO 4`: four real sites at 20,000 events/s on loopback, from empty, one run each, against three seeds of the simulation with the same options.
+Every answer matched the oracle.
+
+| IP bytes a second of a site, and packets | Loss | Kernel | Simulated |
+|---|---|---|---|
+| `one` | 1% | 138, 1.14 | 123 to 128, 0.99 to 1.04 |
+| `one-window` | None | 285, 1.25 | 293 to 304, 1.07 to 1.13 |
+| `four-windows` | None | 437, 1.26 | 461 to 497, 1.07 to 1.15 |
+| `live-channels` | 1% | 630, 4.18 | 552 to 586, 3.22 to 3.59 |
+| `from-empty`, on a later build | 1% | 847, 2.83 | 841 to 1,034, 3.14 to 3.28 |
+
+The means agree within 12%. The simulation omits a site's announcements, which are 0.04 packets a second. The kernel's first 30 s include the start of the load's JVM.
+Four windows cost 1.53 times one here, at an age of two to three minutes, and 1.38 times in the simulation of counts that are an hour old.
