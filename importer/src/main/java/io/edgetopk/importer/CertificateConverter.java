@@ -7,6 +7,8 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.certificate.DormantKeys;
 import io.edgetopk.protocol.certificate.Entry;
 import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.SlackLevel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ import java.util.Map;
  * site cannot send a tighter one. Both ends of a link convert their copies, so a stream continues across the upgrade.
  */
 final class CertificateConverter {
+    private static final int OLD_MIN_SILENT_AT_EXPIRY = 8;
+
     /** The certificates of all sites share their keys. */
     private final Map<io.edgetopk.importer.v4.Key, Key> keys = new HashMap<>();
 
@@ -38,14 +42,14 @@ final class CertificateConverter {
                         limits.capacity(),
                         limits.holdCut(),
                         limits.dormancyThreshold(),
-                        limits.precisionBits()),
+                        SlackLevel.EXACT),
                 new Backlog(
                         backlog.raisedBorder(),
                         backlog.tieKey() == null ? null : convertKey(backlog.tieKey()),
                         backlog.dormantExcess(),
                         backlog.growing()),
                 old.nextHandle(),
-                old.entries().stream().map(this::convertEntry).toList(),
+                old.entries().stream().map(entry -> convertEntry(old, entry)).toList(),
                 old.digest());
     }
 
@@ -56,7 +60,11 @@ final class CertificateConverter {
         return converted;
     }
 
-    private Entry convertEntry(io.edgetopk.importer.v4.certificate.Entry old) {
+    private Entry convertEntry(
+            io.edgetopk.importer.v4.certificate.Certificate certificate,
+            io.edgetopk.importer.v4.certificate.Entry old) {
+        boolean isRounded = certificate.getAnchorError(old) > 0;
+        Rule rule = convertRule(old, isRounded, certificate.expiredShare() > 0);
         return new Entry(
                 old.handle(),
                 convertKey(old.key()),
@@ -67,10 +75,30 @@ final class CertificateConverter {
                 old.dispersion(),
                 old.dispersionSampleCount(),
                 old.expiryShare(),
-                old.errorWidth(),
-                old.guard(),
-                old.predecessor(),
-                old.slack());
+                isRounded ? old.errorWidth() : 0,
+                rule.guard(),
+                rule.predecessor(),
+                rule.slack());
+    }
+
+    private static Rule convertRule(
+            io.edgetopk.importer.v4.certificate.Entry old, boolean isRounded, boolean isAtExpiry) {
+        int guard = convertLevel(old.guard());
+        // The slack of a key without a predecessor is 1 for a dormant one without headroom, in all formats.
+        int slack = old.predecessor() == Rule.NO_PREDECESSOR && old.slack() == 1 ? 1 : convertLevel(old.slack());
+        if (isRounded && (guard == SlackLevel.EXACT || guard == SlackLevel.LOCAL)) {
+            // Those rules could be rounded up to format 4. Now only a step level keeps the error whatever the border
+            // is.
+            return new Rule(SlackLevel.MIN_STEP, old.predecessor(), guard == SlackLevel.LOCAL ? 0 : slack);
+        } else if (isAtExpiry && old.guard() < OLD_MIN_SILENT_AT_EXPIRY) {
+            guard = Math.min(guard, SlackLevel.MIN_SILENT_AT_EXPIRY - 1);
+        }
+        return new Rule(guard, old.predecessor(), slack);
+    }
+
+    /** The step levels are new, and lie between the exact one and the guards. */
+    private static int convertLevel(int old) {
+        return old == 0 ? SlackLevel.EXACT : old + SlackLevel.MAX_STEP;
     }
 
     private static Coverage convertCoverage(io.edgetopk.importer.v4.certificate.Coverage old) {

@@ -153,45 +153,73 @@ public record Certificate(
         return entry.anchorProgress() == coverage.progress() ? getAnchorError(entry) : getRuleWidth(entry);
     }
 
-    /** Returns by how much a count of this draft is rounded: a power of two, or 0 in a second report of one cut. */
+    /** Returns by how much a count of this draft is rounded: 0 or a power of two. A second report of one cut is exact. */
     long getRoundingError(Entry entry) {
-        if (!roundsCounts() || !entry.isReported() || entry.anchorProgress() == coverage.progress()) {
+        if (entry.guard() == SlackLevel.EXACT || !entry.isReported() || entry.anchorProgress() == coverage.progress()) {
+            return 0;
+        } else if (hasGuard(entry)) {
+            return Long.highestOneBit(getRuleWidth(entry) / Estimator.GUARD_PER_ROUNDING_ERROR);
+        }
+        double deviation = getDeviation(entry);
+        // In a new period, rounding would hide which keys have any events.
+        if (deviation < SlackLevel.MIN_ROUNDED_DEVIATION
+                || !expectsEvents(entry)
+                || expiredShare > FixedPointRatio.ONE / 2) {
             return 0;
         }
-        // An error above the noise would hide the growth from the estimator.
-        long fineError = Math.min(getEstimate(entry) >> limits.precisionBits(), toWidth(getDeviation(entry) / 2));
-        return Long.highestOneBit(Math.max(fineError, getRuleWidth(entry) / Estimator.GUARD_PER_ROUNDING_ERROR));
+        int level = expiredShare > 0 ? Math.min(entry.guard(), limits.expiryLevel()) : entry.guard();
+        long error = (long) (Estimator.POWER_OF_TWO_BIAS * SlackLevel.getMultiple(level) * deviation);
+        return Long.highestOneBit(Math.min(error, Coverage.MAX_PROGRESS / 2));
+    }
+
+    /** Like {@link #getRoundingError(Entry)}, but 0 if {@code count}, rounded or not, {@link #isJump is a jump}. */
+    long getRoundingError(Entry entry, long count) {
+        long error = getRoundingError(entry);
+        if (error == 0 || !hasGuard(entry)) {
+            return error;
+        }
+        CountGrid grid = CountGrid.of(this, entry, error);
+        return isJump(entry, grid, grid.toNearestSteps(count - grid.estimate())) ? 0 : error;
+    }
+
+    /** Returns true if a count is so far beyond its guard that the key may have landed beside any other. It is then reported exactly. */
+    boolean isJump(Entry entry, CountGrid grid, long steps) {
+        return (entry.isWatched() ? Math.abs(steps) : steps)
+                >= grid.toNearestSteps(getRuleWidth(entry) + 1) + Estimator.MIN_JUMP_STEPS;
     }
 
     /** Returns the value that a report of this draft gives for {@code count}. */
     public long roundCount(Entry entry, long count) {
-        long error = getRoundingError(entry);
-        long estimate = getEstimate(entry);
-        return error == 0 ? count : clampCount(estimate + ((count - estimate + error) & -(2 * error)));
+        return CountGrid.of(this, entry, getRoundingError(entry, count)).round(count);
     }
 
     long clampCount(long count) {
         return Math.max(0, Math.min(coverage.total(), count));
     }
 
-    /** Returns how far from its anchor the count of an entry may be that was reported at this cut; otherwise 0. */
+    /**
+     * Returns how far from its anchor the count of an entry may be that was reported at this cut; otherwise 0. A rule that allows no slack
+     * ends the rounding at once, so a round gets the exact count of the same cut.
+     */
     public long getAnchorError(Entry entry) {
-        return roundsCounts() && entry.anchorProgress() == coverage.progress() ? entry.getAnchorError() : 0;
+        boolean hasSlack = entry.isWatched() ? entry.guard() != SlackLevel.EXACT : unwatchedGuardWidth > 0;
+        return hasSlack && progressPerTick > 0 && entry.anchorProgress() == coverage.progress()
+                ? entry.getAnchorError()
+                : 0;
     }
 
-    private boolean roundsCounts() {
-        return limits.precisionBits() > 0 && progressPerTick > 0;
+    /** Returns false if the rule wants the count in this report, whenever it has changed. */
+    private boolean hasGuard(Entry entry) {
+        return entry.guard() >= (expiredShare > 0 ? SlackLevel.MIN_SILENT_AT_EXPIRY : SlackLevel.MAX_STEP + 1);
     }
 
     private long getRuleWidth(Entry entry) {
-        if (progressPerTick == 0) {
+        if (progressPerTick == 0 || !hasGuard(entry)) {
             return 0;
-        } else if (!entry.isWatched()) {
-            return getUnwatchedGuardWidth(entry);
         }
-        return entry.guard() < (expiredShare > 0 ? Estimator.MIN_GUARD_LEVEL_AT_EXPIRY : SlackLevel.EXACT + 1)
-                ? 0
-                : toWidth(SlackLevel.getMultiple(entry.guard()) * getDeviation(entry));
+        return entry.isWatched()
+                ? toWidth(SlackLevel.getMultiple(entry.guard()) * getDeviation(entry))
+                : getUnwatchedGuardWidth(entry);
     }
 
     /** Returns the guard that {@code entry} has, or would have, without a rule. */
@@ -220,13 +248,17 @@ public record Certificate(
                 + getAnchorError(entry);
     }
 
-    /** Returns true if a report must give the entry's count, whatever it is: it is exact, and expects events. */
+    /** Returns true if a report must give the entry's count, whatever it is: it has no guard, and expects events. */
     public boolean isCountDue(Entry entry) {
         if (!entry.isReported()) {
             return true;
         } else if (entry.anchorProgress() == coverage.progress() || getRuleWidth(entry) > 0) {
             return false;
         }
+        return expectsEvents(entry);
+    }
+
+    private boolean expectsEvents(Entry entry) {
         return getGrowthPerTick(entry) + getExpectedExpiry(entry) >= Estimator.MIN_DUE_EVENTS * entry.dispersion();
     }
 

@@ -159,10 +159,7 @@ final class CertificateEditor {
             predecessor = Rule.NO_PREDECESSOR;
             slack = 0;
         }
-        Entry entry = editEntries().get(index);
-        entry.setRule(rule.guard(), predecessor, slack);
-        // A rounded count must be reported again if a round asks for it at the same cut.
-        entry.setDetails(entry.expiryShare(), 0);
+        editEntries().get(index).setRule(rule.guard(), predecessor, slack);
         long extended = Estimator.extendDigest(Estimator.extendDigest(digest, index), rule.guard());
         return Estimator.extendDigest(Estimator.extendDigest(extended, predecessor), slack);
     }

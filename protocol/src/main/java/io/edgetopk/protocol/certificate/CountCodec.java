@@ -5,31 +5,39 @@ import io.edgetopk.protocol.codec.BitWriter;
 
 /** The Golomb codes of the counts that are not due: first counts and repairs. */
 final class CountCodec {
+    /** In place of the steps beyond the guard, this announces a count within it, as after a broken order rule. */
+    private static final long INSIDE_CODE = 2;
+
     private final Certificate draft;
 
     CountCodec(Certificate draft) {
         this.draft = draft;
     }
 
-    /** A count that has left its guard is coded by how far it is outside. The unit is the step of the rounding. */
+    /** A count that has left its guard is coded by how far it is outside. The unit is the step of the rounding, and a jump also has its offset within that. */
     void writeCount(BitWriter writer, Entry entry, long count) {
         if (!entry.isReported()) {
             writer.writeUnsigned(count, DiffCodec.getOrder(draft.getPlannedBorder()));
             return;
         }
         CountGrid grid = CountGrid.of(draft, entry);
-        long residual = grid.toSteps(count);
-        long guard = draft.getGuardWidth(entry) / grid.step();
+        boolean isJump = grid.step() > 1 && draft.getRoundingError(entry, count) == 0;
+        long residual = isJump ? grid.toNearestSteps(count - grid.estimate()) : grid.toSteps(count);
+        long guard = draft.getGuardWidth(entry);
+        long minOutside = grid.toNearestSteps(guard + 1);
         double scale = getResidualScale(entry) / grid.step();
-        boolean outside = guard > 0 && Math.abs(residual) > guard;
+        long excess = Math.abs(residual) - minOutside;
         if (guard > 0) {
-            writer.writeBoolean(outside);
+            long code = excess < 0 ? INSIDE_CODE : excess < INSIDE_CODE ? excess : excess + 1;
+            writer.writeUnsigned(code, DiffCodec.getOrder((long) scale));
         }
-        if (outside) {
+        if (guard > 0 && excess >= 0) {
             writer.writeBoolean(residual < 0);
-            writer.writeUnsigned(Math.abs(residual) - guard - 1, DiffCodec.getOrder((long) scale));
+            if (isJump) {
+                writer.writeBits(count - grid.getCellStart(residual), grid.getCellWidthBits());
+            }
         } else {
-            writer.writeResidual(residual, getDivisor(scale, guard));
+            writer.writeResidual(residual, getDivisor(scale, guard > 0 ? minOutside : entry.getAnchorError()));
         }
     }
 
@@ -38,14 +46,19 @@ final class CountCodec {
             return reader.readUnsigned(DiffCodec.getOrder(draft.getPlannedBorder()));
         }
         CountGrid grid = CountGrid.of(draft, entry);
-        long guard = draft.getGuardWidth(entry) / grid.step();
+        long guard = draft.getGuardWidth(entry);
+        long minOutside = grid.toNearestSteps(guard + 1);
         double scale = getResidualScale(entry) / grid.step();
-        if (guard > 0 && reader.readBoolean()) {
-            int sign = reader.readBoolean() ? -1 : 1;
-            return grid.toCount(sign * (guard + 1 + reader.readUnsigned(DiffCodec.getOrder((long) scale))));
+        long code = guard > 0 ? reader.readUnsigned(DiffCodec.getOrder((long) scale)) : INSIDE_CODE;
+        if (code == INSIDE_CODE) {
+            return grid.toCount(
+                    reader.readResidual(getDivisor(scale, guard > 0 ? minOutside : entry.getAnchorError())));
         }
-        long residual = reader.readResidual(getDivisor(scale, guard));
-        return grid.toCount(residual);
+        long magnitude = minOutside + (code < INSIDE_CODE ? code : code - 1);
+        long steps = reader.readBoolean() ? -magnitude : magnitude;
+        return grid.step() > 1 && draft.isJump(entry, grid, steps)
+                ? grid.getCellStart(steps) + reader.readBits(grid.getCellWidthBits())
+                : grid.toCount(steps);
     }
 
     /** Returns the expected size of a residual: the noise of one tick and of an expired pane, or a change of rate. */
@@ -55,8 +68,9 @@ final class CountCodec {
         return entry.exactAllowance() > 0 ? Math.max(noise, Estimator.RISING_RATE_CHANGE * growth) : noise;
     }
 
-    private long getDivisor(double scale, long guard) {
+    /** {@code range} is how far the count is known to scatter apart from its noise, in steps. */
+    private static long getDivisor(double scale, long range) {
         long divisor = Math.round(Estimator.DIVISOR_DEVIATIONS * scale);
-        return Math.max(Math.max(1, guard / 2), Math.min(Coverage.MAX_PROGRESS, divisor));
+        return Math.max(Math.max(1, range / 2), Math.min(Coverage.MAX_PROGRESS, divisor));
     }
 }

@@ -1,7 +1,6 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.codec.Distributions;
-import io.edgetopk.protocol.codec.Doubles;
 import io.edgetopk.protocol.codec.RangeCoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -131,6 +130,7 @@ final class DueCountCoder {
         if (shared == null
                 && growth < Distributions.MAX_POISSON_MEAN
                 && roundingError == 0
+                && entry.getAnchorError() == 0
                 && isEventCount(layout, entry, scaleFactor)) {
             long gained = count - entry.anchorCount();
             long code = Distributions.codePoisson(
@@ -141,13 +141,15 @@ final class DueCountCoder {
             return code < FIRST_ESCAPE ? entry.anchorCount() + code : code - FIRST_ESCAPE;
         }
         CountGrid grid = CountGrid.of(draft, entry, roundingError);
-        double sharedError = shared == null ? 0 : (double) (shared.getError(number) + entry.getAnchorError()) / 2;
         double variance = Estimator.getExpiryVariance(entry, draft)
-                + (shared == null ? Estimator.getGrowthVariance(entry, growth) : sharedError * sharedError);
-        double deviation = Doubles.shiftRight(Math.sqrt(variance), Long.numberOfTrailingZeros(grid.step()));
+                + Estimator.getRoundingVariance(entry.getAnchorError())
+                + (shared == null
+                        ? Estimator.getGrowthVariance(entry, growth)
+                        : Estimator.getRoundingVariance(shared.getError(number)));
+        double deviation = grid.getDeviationInSteps(variance);
         long predictedSteps = shared == null
                 ? 0
-                : (predictCount(draft, entry, shared.getWeight(number)) - grid.estimate()) / grid.step();
+                : grid.toNearestSteps(predictCount(draft, entry, shared.getWeight(number)) - grid.estimate());
         boolean isNoisy = shared == null || draft.expiredShare() > 0;
         long residual = Distributions.codeNormal(
                 coder, grid.toSteps(count) - predictedSteps, deviation * (isNoisy ? scaleFactor.getValue() : 1));

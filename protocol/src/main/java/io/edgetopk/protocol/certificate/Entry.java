@@ -24,7 +24,7 @@ public final class Entry {
     private static final int PROGRESS = 0;
     private static final int COUNT = 1;
 
-    /** From the lowest bit: the slope, the guard's level, the slack's level, and whether the key is a locator. Six bits are free. */
+    /** From the lowest bit: the slope, the guard's level, the slack's level, and whether the key is a locator. Four bits are free. */
     private static final int SLOPE_AND_LEVELS = 2;
 
     /** From the lowest bit: the allowance, the sample count, the error's width, the expiry share and the dispersion. */

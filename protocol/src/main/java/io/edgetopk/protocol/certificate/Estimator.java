@@ -14,7 +14,10 @@ import java.util.List;
  */
 final class Estimator {
     /** The multiple of the deviation that each {@link SlackLevel} stands for. */
-    static final double[] SLACK_MULTIPLES = {0, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45, 64, 128, 256};
+    static final double[] SLACK_MULTIPLES = {
+        0, 0x1p-14, 0x1p-12, 0x1p-10, 0x1p-8, 0x1p-6, 0x1p-4, 0.25, 0.5, 1, 2, 2, 3, 4, 5, 6.5, 8, 11, 16, 22, 32, 45,
+        64, 128, 256
+    };
 
     /** The guard of an unwatched key is the planned border divided by this. */
     static final int LOCAL_GUARD_DIVISOR = 8;
@@ -27,8 +30,14 @@ final class Estimator {
     /** A border is 1 from this fraction on. The fractions sum to at most 0.625 of the k-th count, so the borders stay below it. */
     static final double MIN_FIRST_BORDER = 0.65;
 
-    /** A sum of weights that has left its guard is rounded to the guard divided by this. */
-    static final int GUARD_PER_ROUNDING_ERROR = 16;
+    /** A count that has left its guard is rounded by at most the guard divided by this. */
+    static final int GUARD_PER_ROUNDING_ERROR = 3;
+
+    /** A count that is this many steps beyond the first outside its guard is not rounded. */
+    static final int MIN_JUMP_STEPS = 3;
+
+    /** A value times this, rounded down to a power of two, equals the value on average. */
+    static final double POWER_OF_TWO_BIAS = 1.39;
 
     /** The Golomb divisor of a residual, in deviations. Normal noise is coded shortest near this value. */
     static final double DIVISOR_DEVIATIONS = 1.4;
@@ -48,6 +57,9 @@ final class Estimator {
     private static final double MIN_STOPPED_EVENTS = 5;
 
     private static final double MIN_STOPPED_TICKS = 8;
+
+    /** A rounded count shows that only if the expected growth is this many times the rounding errors. */
+    private static final double MIN_STOPPED_ERRORS = 6;
 
     /** The least gain of the filter of a key's share of expired weight. */
     private static final double EXPIRY_GAIN = 0.3;
@@ -80,9 +92,6 @@ final class Estimator {
 
     /** A weighted key's dispersion is the mean of about this many samples. */
     static final int DISPERSION_SAMPLE_COUNT = 7;
-
-    /** Watched keys with a guard below this level are exact in the report in which a pane expires. */
-    static final int MIN_GUARD_LEVEL_AT_EXPIRY = 8;
 
     /**
      * The scale of a report's code is a running mean of its residuals. The assumed scale counts as the first
@@ -138,18 +147,22 @@ final class Estimator {
         double expired = draft.getExpectedExpiry(entry);
         double growthVariance = entry.dispersion() * expected;
         double expiryVariance = getExpiryVariance(entry, draft);
-        double variance = growthVariance + expiryVariance + (double) entry.dispersion() * entry.dispersion();
+        long error = draft.getRoundingError(entry, count);
+        long errorSum = error + entry.getAnchorError();
+        double roundingVariance = getRoundingVariance(error) + getRoundingVariance(entry.getAnchorError());
+        double variance =
+                growthVariance + expiryVariance + roundingVariance + (double) entry.dispersion() * entry.dispersion();
         double growthPart = expiryVariance > 0 ? growthVariance / (growthVariance + expiryVariance) : 1;
         double surprise = residual * residual / variance;
         double surpriseGain = surprise * surprise / (surprise * surprise + HALF_GAIN_FOURTH_POWER);
-        long error = draft.getRoundingError(entry);
 
         long slope = entry.slope();
         int allowance = entry.exactAllowance();
         double dispersion = entry.dispersion();
         int sampleCount = entry.dispersionSampleCount();
         double tickCount = (double) elapsed / Math.max(1, draft.progressPerTick());
-        boolean hasStopped = Math.abs(count - entry.anchorCount()) <= error + entry.getAnchorError()
+        boolean hasStopped = Math.abs(count - entry.anchorCount()) <= errorSum
+                && (slope == 0 || MIN_STOPPED_ERRORS * errorSum <= expected)
                 && expired == 0
                 && (slope == 0 || expected >= MIN_STOPPED_EVENTS * dispersion || tickCount > MIN_STOPPED_TICKS);
         if (elapsed > 0 && hasStopped) {
@@ -167,7 +180,10 @@ final class Estimator {
             allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
-                double sample = residual * residual / Doubles.max(1, expected + expired + Math.abs(residual));
+                // Without the last term, coarse steps would raise the dispersion, and that the steps.
+                double sample = residual
+                        * residual
+                        / Doubles.max(1, expected + expired + Math.abs(residual) + roundingVariance / dispersion);
                 dispersion = Doubles.max(
                         1, dispersion + (sample - dispersion) * (sampleCount == 1 ? 1 : growthPart) / sampleCount);
             }
@@ -198,6 +214,11 @@ final class Estimator {
     static double getExpectedGrowth(Entry entry, Certificate draft) {
         return FixedPointRatio.toDouble(entry.slope())
                 * Math.max(0, draft.coverage().progress() - entry.anchorProgress());
+    }
+
+    /** Returns the variance of a count that is anywhere within {@code error} of the reported one. */
+    static double getRoundingVariance(long error) {
+        return error * (error + 1.0) * (1.0 / 3);
     }
 
     static double getGrowthVariance(Entry entry, double growth) {
@@ -235,7 +256,11 @@ final class Estimator {
             MIN_DUE_EVENTS,
             DIVISOR_DEVIATIONS,
             RISING_RATE_CHANGE,
-            MIN_GUARD_LEVEL_AT_EXPIRY,
+            GUARD_PER_ROUNDING_ERROR,
+            MIN_JUMP_STEPS,
+            POWER_OF_TWO_BIAS,
+            SlackLevel.MIN_SILENT_AT_EXPIRY,
+            SlackLevel.MIN_ROUNDED_DEVIATION,
             SCALE_PRIOR_SAMPLES,
             SCALE_MAX_SAMPLES,
             SCALE_MAX_STEP

@@ -10,7 +10,7 @@ import io.edgetopk.protocol.Locators;
  * @param capacity the most entries that the site may track, in the units of {@link #getCapacityUnits}
  * @param holdCut true if the site must keep its cut until a later plan releases it
  * @param dormancyThreshold with more units than this, the site makes keys without events dormant; 0 for never
- * @param precisionBits if not 0, a reported sum of weights is rounded to this many significant bits
+ * @param expiryLevel the widest {@link SlackLevel} of a count that is due in a report in which a pane expires
  * @param locatorBits the width of the cluster's locators
  */
 public record Limits(
@@ -18,7 +18,7 @@ public record Limits(
         int capacity,
         boolean holdCut,
         int dormancyThreshold,
-        int precisionBits,
+        int expiryLevel,
         int locatorBits,
         LocatorMode locatorMode) {
 
@@ -28,7 +28,6 @@ public record Limits(
     /** A site visits each entry in every tick, and must finish within one. */
     public static final int MAX_CAPACITY = 500_000;
 
-    public static final int MAX_PRECISION_BITS = 60;
     public static final int MAX_KEY_UNITS = 1 + Key.MAX_LENGTH / BYTES_PER_UNIT;
 
     /** The first capacity for each rank. Skewed traffic takes about 3 entries a rank, and 10 with a regional crowd. */
@@ -47,25 +46,24 @@ public record Limits(
     }
 
     /** Creates limits without locators. */
-    public Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int precisionBits) {
-        this(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, Locators.MAX_BIT_COUNT, LocatorMode.OFF);
+    public Limits(long borderShare, int capacity, boolean holdCut, int dormancyThreshold, int expiryLevel) {
+        this(borderShare, capacity, holdCut, dormancyThreshold, expiryLevel, Locators.MAX_BIT_COUNT, LocatorMode.OFF);
     }
 
     public Limits withLocators(int bitCount, LocatorMode mode) {
-        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, precisionBits, bitCount, mode);
+        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, expiryLevel, bitCount, mode);
     }
 
     public boolean allowsLocators() {
         return locatorMode == LocatorMode.ON;
     }
 
-    public Limits withPrecision(int newPrecisionBits) {
-        return new Limits(
-                borderShare, capacity, holdCut, dormancyThreshold, newPrecisionBits, locatorBits, locatorMode);
+    public Limits withExpiryLevel(int newExpiryLevel) {
+        return new Limits(borderShare, capacity, holdCut, dormancyThreshold, newExpiryLevel, locatorBits, locatorMode);
     }
 
     public Limits withoutHeldCut() {
-        return new Limits(borderShare, capacity, false, dormancyThreshold, precisionBits, locatorBits, locatorMode);
+        return new Limits(borderShare, capacity, false, dormancyThreshold, expiryLevel, locatorBits, locatorMode);
     }
 
     /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */

@@ -9,7 +9,7 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -17,14 +17,23 @@ import java.util.function.UnaryOperator;
 /** The encoding of plans, on links and in the replicated log.  */
 public final class PlanCodec {
     /** The orders of the exponential Golomb codes: about the typical width of each value. */
-    private static final int GAP_ORDER = 1;
+    private static final int GAP_ORDER_ORDER = 2;
 
     private static final int PREDECESSOR_ORDER = 7;
     private static final int BORDER_SHARE_ORDER = 36;
 
     private PlanCodec() {}
 
+    /** Encodes a plan for a site whose present rules are unknown. */
     public static Payload encode(Plan plan) {
+        return encode(plan, Certificate.EMPTY);
+    }
+
+    /**
+     * Encodes a plan for a site that has the rules of {@code base}. A rule that changes only in its level is stated by the position of
+     * its entry among the watched ones. A site only appends to those, so its reports in flight move no position.
+     */
+    public static Payload encode(Plan plan, Certificate base) {
         BitWriter writer = new BitWriter();
         writer.writeBoolean(plan.urgent());
         Limits limits = plan.limits();
@@ -32,10 +41,17 @@ public final class PlanCodec {
         if (limits != null) {
             writeLimits(writer, limits);
         }
-        writer.writeUnsigned(plan.assignments().size());
+        List<Plan.Assignment> others = LevelChangeCodec.writeChanges(writer, plan.assignments(), base);
+        writer.writeUnsigned(others.size());
         long previous = -1L - plan.newKeys().size();
-        for (Plan.Assignment assignment : plan.assignments()) {
-            writer.writeUnsigned(assignment.reference() - previous - 1, GAP_ORDER);
+        int gapOrder = others.isEmpty()
+                ? 0
+                : DiffCodec.getOrder((others.get(others.size() - 1).reference() - previous) / (2L * others.size()));
+        if (!others.isEmpty()) {
+            writer.writeUnsigned(gapOrder, GAP_ORDER_ORDER);
+        }
+        for (Plan.Assignment assignment : others) {
+            writer.writeUnsigned(assignment.reference() - previous - 1, previous < -1 ? 0 : gapOrder);
             writeRule(writer, assignment.rule(), assignment.reference());
             previous = assignment.reference();
         }
@@ -66,22 +82,29 @@ public final class PlanCodec {
             Certificate base, List<Payload> plans, UnaryOperator<Key> interner, RowPool pool) {
         CertificateEditor editor = new CertificateEditor(base, pool);
         for (Payload plan : plans) {
-            editor.adopt(decode(plan, interner));
+            editor.adopt(decode(plan, editor.getDraft(), interner));
         }
         return editor;
     }
 
-    static Plan decode(Payload plan, UnaryOperator<Key> interner) {
+    /** Returns the plan for a site that has the rules of {@code base}. */
+    static Plan decode(Payload plan, Certificate base, UnaryOperator<Key> interner) {
         BitReader reader = new BitReader(plan.bytes());
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader) : null;
         List<Key> newKeys = plan.keys().stream().map(interner).toList();
-        List<Plan.Assignment> assignments = new ArrayList<>();
+        List<Plan.Assignment> assignments = LevelChangeCodec.readChanges(reader, base);
+        int otherCount = reader.readInt("assignment count");
+        int gapOrder = otherCount == 0
+                ? 0
+                : (int) checkRange("gap order", reader.readUnsigned(GAP_ORDER_ORDER), 0, Integer.SIZE);
         int reference = -1 - newKeys.size();
-        for (int remaining = reader.readInt("assignment count"); remaining > 0; remaining--) {
-            reference = checkReference(reference + 1L + reader.readUnsigned(GAP_ORDER), newKeys.size());
+        for (int remaining = otherCount; remaining > 0; remaining--) {
+            long gap = reader.readUnsigned(reference < -1 ? 0 : gapOrder);
+            reference = checkReference(reference + 1L + gap, newKeys.size());
             assignments.add(new Plan.Assignment(reference, readRule(reader, reference, newKeys.size())));
         }
+        assignments.sort(Comparator.comparingInt(Plan.Assignment::reference));
         reader.checkEnd();
         return new Plan(urgent, limits, newKeys, assignments);
     }
@@ -91,7 +114,7 @@ public final class PlanCodec {
         writer.writeUnsigned(limits.capacity());
         writer.writeBoolean(limits.holdCut());
         writer.writeUnsigned(limits.dormancyThreshold());
-        writer.writeUnsigned(limits.precisionBits());
+        writer.writeUnsigned(limits.expiryLevel());
         writer.writeUnsigned((long) Locators.MAX_BIT_COUNT - limits.locatorBits());
         writer.writeEnum(limits.locatorMode());
     }
@@ -102,7 +125,7 @@ public final class PlanCodec {
                 reader.readInt("capacity", 0, Limits.MAX_CAPACITY),
                 reader.readBoolean(),
                 reader.readInt("dormancyThreshold", 0, Limits.MAX_CAPACITY),
-                reader.readInt("precisionBits", 0, Limits.MAX_PRECISION_BITS),
+                reader.readInt("expiryLevel", 0, SlackLevel.MAX_STEP),
                 Locators.MAX_BIT_COUNT - reader.readInt("unused locator bits", 0, Locators.MAX_BIT_COUNT - 1),
                 reader.readEnum(LocatorMode.class));
     }
@@ -126,7 +149,7 @@ public final class PlanCodec {
     }
 
     static Rule readRule(BitReader reader, int reference, int newKeyCount) {
-        int guard = (int) reader.readBits(SlackLevel.BITS);
+        int guard = (int) checkRange("guard", reader.readBits(SlackLevel.BITS), 0, SlackLevel.LOCAL);
         if (guard == SlackLevel.LOCAL) {
             if (!reader.readBoolean()) {
                 return Rule.LOCAL;

@@ -120,7 +120,7 @@ final class BorderPolicy {
                     currentCapacity,
                     current.holdCut(),
                     current.dormancyThreshold(),
-                    current.precisionBits());
+                    current.expiryLevel());
         } else if (result.candidates().size() < result.k()) {
             return new Limits(0, CapacityPolicy.chooseColdStartCapacity(input), holdCut);
         }
@@ -132,7 +132,7 @@ final class BorderPolicy {
                 CapacityPolicy.chooseCapacity(input, current.capacity()),
                 holdCut,
                 CapacityPolicy.chooseDormancyThreshold(input, current),
-                current.precisionBits());
+                current.expiryLevel());
     }
 
     /** Returns {@code limits} without the excess that the tolerance allows its border. Each key that this excess leaves unproved takes capacity. */
@@ -142,7 +142,7 @@ final class BorderPolicy {
                 limits.capacity(),
                 limits.holdCut(),
                 limits.dormancyThreshold(),
-                limits.precisionBits());
+                limits.expiryLevel());
     }
 
     private long computeShare(PlannerInput input) {

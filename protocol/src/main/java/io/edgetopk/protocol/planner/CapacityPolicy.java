@@ -58,7 +58,7 @@ final class CapacityPolicy {
                 Math.max(limits.capacity(), Math.min(neededUnits, getStableMaxCapacity(input, limits.capacity()))),
                 limits.holdCut(),
                 limits.dormancyThreshold(),
-                limits.precisionBits());
+                limits.expiryLevel());
     }
 
     /** A window has no dormant keys, because nothing would remove them when they expire. */

@@ -1,26 +1,52 @@
 package io.edgetopk.protocol.planner;
 
+import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.SlackLevel;
+import java.util.Map;
 
-/** Rough costs in wire bytes for an average site, with which the planner compares its options. */
+/** Rough costs in wire bits for an average site, with which the planner compares its options (journal/quantized-counts.md). */
 final class CostModel {
-    /** A datagram takes 45 bytes, and 130 on TLS. The rest is a charge on messages and on the rounds that short horizons cause. */
-    static final double PLAN_BYTES = 200;
+    /** A level that changes takes 7 bits, and often changes back. */
+    static final double LEVEL_CHANGE_BITS = 12;
 
-    /** A gap between handles and a slack level, and in some cases a predecessor. */
-    static final double ASSIGNMENT_BYTES = 1.5;
+    static final double ASSIGNMENT_BITS = 16;
 
-    /** Of URL paths under DEFLATE. */
-    static final double KEY_COMPRESSION_RATIO = 0.5;
+    /** For each byte of a URL path under DEFLATE. */
+    static final double NAME_BITS_PER_BYTE = 4;
 
-    /** An index and a residual, for unit weights. */
-    private static final double REPAIR_BYTES = 1.6;
+    /** A datagram takes 400 bits with its retransmissions. The rest is a charge on the number of messages. */
+    private static final double MESSAGE_BITS = 700;
+    /** A ranking bears that cost divided by the number of rankings to this power, because they need their plans at different times. */
+    private static final double MESSAGE_SHARING_EXPONENT = 0.25;
 
-    /** What a residual takes beyond the logarithm of its deviation: 2.05 bits of entropy, and the code's loss. */
-    private static final double RESIDUAL_EXTRA_BITS = 2.3;
+    /** What a ranking adds to a frame of plans. */
+    private static final double PLAN_HEADER_BITS = 40;
 
-    /** What a rounded residual takes beyond its precision. */
-    private static final double ROUNDED_EXTRA_BITS = 1.8;
+    /** A round takes 1,500 bits. The rest is a charge on its delay. */
+    private static final double ROUND_BITS = 15_000;
+
+    /** The charge on the leader's work for a plan. It grows with the square of the certificates, up to this many. */
+    private static final double MAX_LEADER_BITS = 1600;
+
+    private static final double MAX_LEADER_CERTIFICATES = 24_000;
+
+    /** A round costs the leader as much as this many plans: it also commits, decodes and verifies the replies. */
+    private static final double PLANS_PER_ROUND = 4;
+
+    /** An index, a sign and a cell. */
+    private static final double REPAIR_BITS = 12;
+
+    /** The error of the slope adds this part to the variance of a residual. */
+    private static final double SLOPE_ERROR_VARIANCE = 0.15;
+
+    /** A slope lags behind a drifting rate. The variance of that error is this multiple of the variance of its change. */
+    private static final double DRIFT_VARIANCE = 6;
+
+    /** What a rare event takes beyond the logarithm of its mean interval. */
+    private static final double RARE_EVENT_EXTRA_BITS = 2.3;
+
+    /** A step level saves nothing unless it rounds the count of an average site by this much. */
+    private static final double MIN_USEFUL_ERROR = 0.7;
 
     /** A random walk that is sampled once a tick leaves a guard of m deviations after about (m + 0.6)^2 ticks. */
     private static final double GUARD_OVERSHOOT = 0.6;
@@ -31,37 +57,83 @@ final class CostModel {
     /** A key with fewer than one event in this many ticks needs proportionally fewer repairs. */
     private static final double RARE_KEY_TICKS = 4;
 
-    private CostModel() {}
+    private final int siteCount;
+    private final Map<Key, Integer> sharedLevels;
+    private final double planBits;
+    private final double roundBits;
 
-    /** Returns the expected report bytes a tick for a key with the given guard. */
-    static double estimateBytesPerTick(Trend trend, int guard, int siteCount, int precisionBits) {
+    CostModel(PlannerInput input) {
+        siteCount = Math.max(1, input.getReachableCertificates().size());
+        sharedLevels = input.sharedLevels();
+        double load = Math.min(1, (double) siteCount * input.rankingCount() / MAX_LEADER_CERTIFICATES);
+        double leaderBits = MAX_LEADER_BITS * load * load;
+
+        planBits =
+                MESSAGE_BITS / Math.pow(input.rankingCount(), MESSAGE_SHARING_EXPONENT) + PLAN_HEADER_BITS + leaderBits;
+        roundBits = ROUND_BITS + PLANS_PER_ROUND * leaderBits;
+    }
+
+    int getSiteCount() {
+        return siteCount;
+    }
+
+    /** Returns the cost of a plan without its rules. */
+    double getPlanBits() {
+        return planBits;
+    }
+
+    double getRoundBits() {
+        return roundBits;
+    }
+
+    /** Returns false if {@code level} is a step that rounds too little to shorten the key's reports. */
+    boolean isUseful(Trend trend, int level) {
+        return level == SlackLevel.EXACT || level > SlackLevel.MAX_STEP || getError(trend, level) > 0;
+    }
+
+    /** Returns the expected report bits a tick for a key at {@code level}. */
+    double estimateReportBits(Trend trend, int level) {
         double deviation = trend.deviationSum / siteCount;
         double dispersion = trend.getDispersion();
         double eventsPerTick = (deviation / dispersion) * (deviation / dispersion);
-        double repairBytes = REPAIR_BYTES + (precisionBits > 0 ? 0 : computeLog2(dispersion) / Byte.SIZE);
-        double maxExactBits = precisionBits > 0 ? precisionBits + ROUNDED_EXTRA_BITS : Double.MAX_VALUE;
-        if (guard == SlackLevel.EXACT) {
-            // A rare key takes about the entropy of its events, and any other that of a normal distribution.
-            double bits = eventsPerTick < 1
-                    ? eventsPerTick
-                            * (computeLog2(dispersion / Math.max(eventsPerTick, Double.MIN_NORMAL))
-                                    + RESIDUAL_EXTRA_BITS)
-                    : computeLog2(deviation) + RESIDUAL_EXTRA_BITS;
-            return trend.isShared ? 0 : Math.min(bits, maxExactBits) / Byte.SIZE;
+        if (level > SlackLevel.MAX_STEP) {
+            return REPAIR_BITS * estimateExitRate(trend, level) * Math.min(1, eventsPerTick * RARE_KEY_TICKS);
         }
-        double multiple = SlackLevel.getMultiple(guard);
-        double noiseExits = SLOPE_ERROR_EXITS / ((multiple + GUARD_OVERSHOOT) * (multiple + GUARD_OVERSHOOT));
-        double driftExits = Math.cbrt(getSquaredDrift(trend) / (multiple * multiple));
-        return repairBytes
-                * Math.min(1, Math.max(noiseExits, driftExits))
-                * Math.min(1, eventsPerTick * RARE_KEY_TICKS);
+        double error = getError(trend, level);
+        double variance = deviation * deviation * (1 + SLOPE_ERROR_VARIANCE)
+                + DRIFT_VARIANCE * trend.getAccelerationVariance() / siteCount / siteCount;
+        Integer sharedLevel = sharedLevels.get(trend.key);
+        if (sharedLevel != null) {
+            variance = Math.min(variance, 2 * getRoundingVariance(getError(trend, sharedLevel)));
+        }
+        double step = 2 * error + 1;
+        double bits =
+                computeLog2(1 + 2 * Math.PI * Math.E * (variance + getRoundingVariance(error)) / (step * step)) / 2;
+        // Where most ticks have no event, a count takes about the entropy of its events.
+        return dispersion == 1 && eventsPerTick < 1 && eventsPerTick > 0
+                ? Math.min(bits, eventsPerTick * (RARE_EVENT_EXTRA_BITS - computeLog2(eventsPerTick)))
+                : bits;
     }
 
-    /** Returns the squared change of a site's rate in one tick, in deviations. */
-    private static double getSquaredDrift(Trend trend) {
-        return trend.deviationSum == 0
+    /** Returns by how much a step level rounds the count of an average site. */
+    private double getError(Trend trend, int level) {
+        double error = trend.getWidth(level) / siteCount;
+        return error < MIN_USEFUL_ERROR || trend.deviationSum < SlackLevel.MIN_ROUNDED_DEVIATION * siteCount
                 ? 0
-                : trend.getAccelerationVariance() / (trend.deviationSum * trend.deviationSum);
+                : error;
+    }
+
+    private static double getRoundingVariance(double error) {
+        return error * (error + 1) / 3;
+    }
+
+    /** Returns how often in a tick a site's count leaves a guard, by noise or by a change of rate. */
+    private static double estimateExitRate(Trend trend, int level) {
+        double multiple = SlackLevel.getMultiple(level);
+        double noiseExits = SLOPE_ERROR_EXITS / ((multiple + GUARD_OVERSHOOT) * (multiple + GUARD_OVERSHOOT));
+        double width = trend.getWidth(level);
+        double driftExits = width == 0 ? 0 : Math.cbrt(trend.getAccelerationVariance() / (width * width));
+        return Math.min(1, Math.max(noiseExits, driftExits));
     }
 
     private static double computeLog2(double value) {

@@ -75,7 +75,7 @@ final class ExpirySchedule {
                         .toArray();
     }
 
-    private boolean isForecast() {
+    boolean isForecast() {
         return paneTicks > 0 && stepTicks > 0;
     }
 }

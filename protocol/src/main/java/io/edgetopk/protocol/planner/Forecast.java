@@ -4,152 +4,193 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.planner.Targets.Target;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The future of one ranking, over all sites or over the reachable ones: how close each key comes to another. */
+/** The future of one ranking, over all sites or over the reachable ones: where its keys will be, and how likely a proof is to fail. */
 final class Forecast {
-    /** The half-width of a key's projected band, in standard deviations. Narrower ones cause rounds, wider ones bytes. */
-    private static final double HORIZON_DEVIATIONS = 2;
+    /** The half-width of a key's projected band, in standard deviations. */
+    static final double BAND_DEVIATIONS = 2;
 
-    /** The same for the check of the next tick. Any value from 0.2 to 0.7 costs the same. */
-    private static final double NEXT_TICK_DEVIATIONS = 0.7;
+    /** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
+    private static final double LOGISTIC_SLOPE = 1.8;
 
-    /**
-     * How close a key comes to others within a horizon. A negative distance means that they may meet.
-     *
-     * @param predecessor the key directly above if both are ranked, and otherwise this key
-     * @param above distance to the keys above, or to the k-th count if the key is not ranked
-     * @param below distance to the keys below; infinite if the key is not ranked
-     * @param unwatchedRatio the most that the key's upper bound would be without watching it, relative to the k-th count
-     */
-    record RankGap(Trend trend, int rank, Trend predecessor, double above, double below, double unwatchedRatio) {}
+    /** Beyond this many deviations, the probability is taken as 0. */
+    private static final double MAX_DEVIATIONS = 8;
 
-    private final List<Trend> order;
+    /** All sites can drift the same way within their guards. This part of the guards is the deviation that this adds to a total. */
+    private static final double HIDDEN_DRIFT_SHARE = 0.15;
+
+    /** Rounding and uneven load add to the error of one tick, and do not accumulate. This part of its measured scale lasts. */
+    private static final double LASTING_SCALE_SHARE = 0.6;
+
+    private final List<Trend> trends;
+
     private final int k;
-    private final boolean includeLost;
+    private final boolean includesLost;
+    private final boolean needsExactRanks;
+    private final boolean hasWindow;
+    private final int firstTick;
     private final ExpirySchedule expiries;
+    private final ForecastErrors errors;
+    private final Targets current;
 
-    Forecast(VerificationResult result, Map<Key, Trend> trends, ExpirySchedule expiries, boolean includeLost) {
+    /** The current rule of each of {@link #trends}, or null. */
+    private final Target[] targets;
+
+    /** {@code result} is one of the two in {@code input}. */
+    Forecast(
+            PlannerInput input,
+            VerificationResult result,
+            boolean includesLost,
+            Map<Key, Trend> trendsByKey,
+            ExpirySchedule expiries,
+            ForecastErrors errors,
+            Targets current) {
+        this.errors = errors;
+        this.includesLost = includesLost;
         this.expiries = expiries;
-        order = result.candidates().stream()
-                .map(bounds -> Objects.requireNonNull(trends.get(bounds.key())))
+        this.current = current;
+        trends = result.candidates().stream()
+                .map(bounds -> Objects.requireNonNull(trendsByKey.get(bounds.key())))
                 .toList();
-        k = Math.min(result.k(), order.size());
-        this.includeLost = includeLost;
+        targets =
+                trends.stream().map(trend -> current.watchList().get(trend.key)).toArray(Target[]::new);
+        k = Math.min(result.k(), trends.size());
+        needsExactRanks = input.exactCounts();
+        hasWindow = input.hasWindow();
+        firstTick = needsExactRanks || !input.isProved() ? 0 : 1;
+    }
+
+    /** Returns the probability that an error is below {@code deviations} standard deviations. */
+    static double getProbability(double deviations) {
+        return deviations < -MAX_DEVIATIONS ? 0 : 1 / (1 + Math.exp(-LOGISTIC_SLOPE * deviations));
+    }
+
+    /** Returns the derivative of {@link #getProbability}. */
+    static double getDensity(double deviations) {
+        double probability = getProbability(-Math.abs(deviations));
+        return LOGISTIC_SLOPE * probability * (1 - probability);
+    }
+
+    /** Returns the candidates by descending estimate. */
+    List<Trend> getTrends() {
+        return trends;
     }
 
     List<Trend> findTrends(Set<Key> keys) {
-        return order.stream().filter(trend -> keys.contains(trend.key)).toList();
+        return trends.stream().filter(trend -> keys.contains(trend.key)).toList();
     }
 
     List<Trend> getRanking() {
-        return order.subList(0, k);
+        return trends.subList(0, k);
+    }
+
+    /**
+     * Returns the tick whose order the slack must keep. That is the next one, so two keys that have just crossed can get slack. But a
+     * round must prove the present cut, and with exact counts a key has no slack from the tick in which it is ranked.
+     */
+    int getFirstTick() {
+        return firstTick;
+    }
+
+    boolean hasWindow() {
+        return hasWindow;
+    }
+
+    /** Returns true if the projections include the window's next expiries. */
+    boolean includesExpiries() {
+        return expiries.isForecast();
+    }
+
+    boolean needsExactRanks() {
+        return needsExactRanks;
+    }
+
+    /** See {@link ExpirySchedule#selectTicks}. */
+    int[] selectTicks(int horizonTicks) {
+        return expiries.selectTicks(horizonTicks);
+    }
+
+    /** Returns the probability density that a jump ends at the key with {@code index} in a tick. */
+    double getJumpDensity(int index) {
+        return index < k ? errors.getJumpsPerRank() / ForecastErrors.getSpacing(trends, index) : 0;
+    }
+
+    double getLostWidth(Trend trend) {
+        return includesLost ? trend.lostUpper - trend.lostLower : 0;
     }
 
     /** Returns true if the key's present upper bound would reach the k-th count without its rule. */
     boolean wouldReachRanking(Trend trend) {
-        return getUpper(trend, 0, 0) + trend.unwatchedSlack >= getLower(order.get(k - 1), 0, 0);
+        return getUpper(trend, 0, 0) + trend.unwatchedSlack >= getLower(trends.get(k - 1), 0, 0);
     }
 
-    /** Returns each key's gap from now until {@code horizonTicks}, by descending estimate. */
-    List<RankGap> computeGaps(int horizonTicks) {
-        int size = order.size();
-        double[] above = createInfiniteArray(size);
-        double[] below = createInfiniteArray(size);
-        double[] unwatchedRatio = new double[size];
-        // Bands are concave below and convex above, so two that are apart at both ends are apart in between.
-        for (int ticks : expiries.selectTicks(horizonTicks)) {
-            double expiredTicks = expiries.getExpiredTicks(ticks);
-            double[] lower = new double[size];
-            double[] upper = new double[size];
-            for (int index = 0; index < size; index++) {
-                Trend trend = order.get(index);
-                double margin = HORIZON_DEVIATIONS * trend.getUncertainty(ticks, expiredTicks, expiries.getLagTicks());
-                lower[index] = getLower(trend, ticks, expiredTicks) - margin;
-                upper[index] = getUpper(trend, ticks, expiredTicks) + margin;
-            }
-            double threshold = findKthLargest(lower);
-            double lowestAbove = Double.POSITIVE_INFINITY;
-            for (int index = 0; index < size; index++) {
-                Trend trend = order.get(index);
-                above[index] = Math.min(above[index], (index < k ? lowestAbove : threshold) - upper[index]);
-                lowestAbove = Math.min(lowestAbove, lower[index]);
-                double unwatchedUpper = upper[index] + trend.unwatchedSlack;
-                unwatchedRatio[index] =
-                        Math.max(unwatchedRatio[index], unwatchedUpper / Math.max(threshold, Double.MIN_NORMAL));
-            }
-            double highestBelow = 0;
-            for (int index = size - 1; index >= 0; index--) {
-                if (index < k) {
-                    below[index] = Math.min(below[index], lower[index] - highestBelow);
-                }
-                highestBelow = Math.max(highestBelow, upper[index]);
-            }
+    Projection project(int ticks) {
+        double expiredTicks = expiries.getExpiredTicks(ticks);
+        double scale = errors.getScale() * (LASTING_SCALE_SHARE + (1 - LASTING_SCALE_SHARE) / Math.max(1, ticks));
+        var projection =
+                new Projection(ticks, new double[trends.size()], new double[trends.size()], new double[trends.size()]);
+        for (int index = 0; index < trends.size(); index++) {
+            Trend trend = trends.get(index);
+            Target target = targets[index];
+            double uncertainty = scale * trend.getUncertainty(ticks, expiredTicks, expiries.getLagTicks());
+            double hidden = target == null || target.guard() <= SlackLevel.MAX_STEP
+                    ? 0
+                    : Math.min(HIDDEN_DRIFT_SHARE * trend.getWidth(target.guard()), trend.getMaxHiddenDrift());
+            projection.lower()[index] = getLower(trend, ticks, expiredTicks);
+            projection.upper()[index] = getUpper(trend, ticks, expiredTicks);
+            projection.deviations()[index] = Math.sqrt(uncertainty * uncertainty + hidden * hidden);
         }
-        List<RankGap> gaps = new ArrayList<>(size);
-        for (int index = 0; index < size; index++) {
-            Trend predecessor = order.get(index > 0 && index < k ? index - 1 : index);
-            gaps.add(new RankGap(
-                    order.get(index), index + 1, predecessor, above[index], below[index], unwatchedRatio[index]));
-        }
-        return gaps;
+        return projection;
     }
 
-    /** Returns true if the slack in {@code watchList} is likely to leave the next tick's order unproved. An expiry suspends it. */
-    boolean isSlackRunningOut(Map<Key, Target> watchList) {
-        List<Trend> next = new ArrayList<>(order);
-        next.sort(Comparator.comparingDouble(trend -> -getLower(trend, 1, 0)));
-        for (int index = 1; index < next.size(); index++) {
-            Trend first = next.get(Math.min(index, k) - 1);
-            Trend second = next.get(index);
-            double slack = getSlack(first, watchList) + getSlack(second, watchList);
-            Target target = watchList.get(second.key);
-            if (target != null && first.key.equals(target.predecessor())) {
-                slack = Math.min(
-                        slack, SlackLevel.getMultiple(target.slack()) * (first.deviationSum + second.deviationSum) / 2);
+    /** Returns the expected number of pairs that {@code watchList} leaves unproved in the next tick, and that narrower ones would prove. */
+    double estimateUnprovedPairs(Map<Key, Target> watchList) {
+        Projection next = project(1);
+        boolean hasExpiry = expiries.getExpiredTicks(1) > 0;
+        int[] order = (needsExactRanks ? project(0) : next).sortIndexes();
+        double pairCount = 0;
+        for (int position = 1; position < order.length; position++) {
+            int first = order[Math.min(position, k) - 1];
+            int second = order[position];
+            Target target = watchList.get(trends.get(second).key);
+            double slack = getSlack(first, watchList.get(trends.get(first).key), hasExpiry)
+                    + getSlack(second, target, hasExpiry);
+            if (slack == 0 && (target != null || trends.get(second).untracked == 0)) {
+                continue;
+            } else if (target != null && trends.get(first).key.equals(target.predecessor())) {
+                double pairWidth = trends.get(first).getWidth(target.slack())
+                        + trends.get(second).getWidth(target.slack());
+                slack = Math.min(slack, pairWidth / 2);
             }
-            double gap = getLower(first, 1, 0)
-                    - getUpper(second, 1, 0)
-                    - NEXT_TICK_DEVIATIONS * (first.getUncertainty(1, 0, 0) + second.getUncertainty(1, 0, 0));
-            boolean narrowable = slack > 0 || (target == null && second.untracked > 0);
-            if (narrowable && gap < slack) {
-                return true;
-            }
+            double deviation = next.getDeviation(first, second);
+            pairCount += getProbability((slack - next.getLead(first, second)) / deviation)
+                    - (needsExactRanks ? 0 : getProbability((next.getLead(second, first) - slack) / deviation));
         }
-        return false;
+        return pairCount;
     }
 
     private double getLower(Trend trend, int ticks, double expiredTicks) {
-        return trend.getEstimate(ticks, expiredTicks) + (includeLost ? trend.lostLower : 0);
+        return trend.getEstimate(ticks, expiredTicks) + (includesLost ? trend.lostLower : 0);
     }
 
     private double getUpper(Trend trend, int ticks, double expiredTicks) {
         return trend.getEstimate(ticks, expiredTicks)
                 + trend.getUntracked(ticks, expiredTicks)
-                + (includeLost ? trend.lostUpper : 0);
+                + (includesLost ? trend.lostUpper : 0);
     }
 
     /** Returns the slack that the reachable sites hold for a key, apart from their borders. */
-    private static double getSlack(Trend trend, Map<Key, Target> watchList) {
-        Target target = watchList.get(trend.key);
-        return target == null ? trend.unwatchedSlack : SlackLevel.getMultiple(target.guard()) * trend.deviationSum;
-    }
-
-    private double findKthLargest(double[] values) {
-        double[] sorted = values.clone();
-        Arrays.sort(sorted);
-        return k == 0 ? 0 : sorted[sorted.length - k];
-    }
-
-    private static double[] createInfiniteArray(int size) {
-        double[] values = new double[size];
-        Arrays.fill(values, Double.POSITIVE_INFINITY);
-        return values;
+    private double getSlack(int index, @Nullable Target target, boolean hasExpiry) {
+        if (target == null) {
+            return trends.get(index).unwatchedSlack;
+        }
+        boolean isNarrowed = hasExpiry && target.guard() < SlackLevel.MIN_SILENT_AT_EXPIRY;
+        return trends.get(index)
+                .getWidth(isNarrowed ? Math.min(target.guard(), current.limits().expiryLevel()) : target.guard());
     }
 }

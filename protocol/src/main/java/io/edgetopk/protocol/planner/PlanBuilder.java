@@ -97,17 +97,13 @@ public final class PlanBuilder {
         return true;
     }
 
-    /**
-     * Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}.
-     *
-     * @param unprovedKeys those with a rounded count get their rule again, which asks for the exact one
-     */
-    public Delta computeDelta(Certificate draft, boolean urgent, Set<Key> unprovedKeys, int keyByteBudget) {
+    /** Returns the plan that gives {@code draft} the targets, with new keys up to about {@code keyByteBudget}. */
+    public Delta computeDelta(Certificate draft, boolean urgent, int keyByteBudget) {
         SitePlan plan = new SitePlan(draft);
         plan.selectKeys(urgent, keyByteBudget);
         plan.releaseKeys();
         List<Key> newKeys = plan.assignReferences();
-        plan.assignRules(unprovedKeys);
+        plan.assignRules();
         if (plan.assignments.size() == plan.replacedLocatorCount
                 && targets.limits().equals(draft.limits())) {
             plan.assignments.clear(); // Their entries cost nothing, so they can wait for a message.
@@ -231,7 +227,7 @@ public final class PlanBuilder {
             return newKeys;
         }
 
-        void assignRules(Set<Key> unprovedKeys) {
+        void assignRules() {
             for (int index = 0; index < rules.length; index++) {
                 Rule rule = rules[index];
                 if (rule == null) {
@@ -244,9 +240,7 @@ public final class PlanBuilder {
                     rule = new Rule(rule.guard(), references[predecessor], keyTargets[index].slack());
                 }
                 Entry entry = entries[index];
-                if (entry == null
-                        || !rule.equals(entry.getRule())
-                        || (draft.getAnchorError(entry) > 0 && unprovedKeys.contains(entry.key()))) {
+                if (entry == null || !rule.equals(entry.getRule())) {
                     assignments.add(new Assignment(references[index], rule));
                 }
             }

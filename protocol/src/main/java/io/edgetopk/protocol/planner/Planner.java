@@ -23,12 +23,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when to change the sites' rules. It changes them for one of four reasons:
+ * Decides when to change the sites' rules. It changes them for one of three reasons:
  *
  * <ol>
  *   <li>the order is unproved, which starts a resolution round for the exact counts of the unproved keys;
- *   <li>the slack is about to run out, so one plan now is cheaper than a round in the next tick;
- *   <li>wider guards would save more bytes than the plan takes;
+ *   <li>the next tick would cost more, in reports and in the risk of a round, than the average tick of a new plan;
  *   <li>the sites are idle, and some have not been asked for the count of a ranked key.
  * </ol>
  *
@@ -50,7 +49,12 @@ public final class Planner {
     }
 
     /** What an allocation needs, from the latest update. */
-    private record Outlook(PlannerInput input, Map<Key, Trend> trends, List<Forecast> forecasts, Set<Key> exactKeys) {}
+    private record Outlook(
+            PlannerInput input,
+            Map<Key, Trend> trends,
+            List<Forecast> forecasts,
+            Set<Key> exactKeys,
+            CostModel costs) {}
 
     /** How often the planner looks for savings. An allocation takes about as long as a verification. */
     private static final long REVIEW_INTERVAL_MS = 5000;
@@ -59,22 +63,22 @@ public final class Planner {
     private static final long LATE_REPORT_INTERVAL_MS = 500;
 
     /** Slack is divided anew for another ranking's message once it has lasted this part of its horizon. Among many rankings some has one in every tick. */
-    private static final double MIN_REFRESH_AGE = 0.3;
+    private static final double MIN_REFRESH_AGE = 0.5;
 
-    /** Savings are counted over at most this many ticks, and must exceed the plan's cost. */
-    private static final double MAX_PAYBACK_TICKS = 100;
+    /** The next tick's risk is noisy, and can fall again. So a new plan must save this multiple of its overhead in that tick. */
+    private static final double REPLAN_MARGIN = 1.5;
+
+    /** With this many pairs expected to be unproved in the next tick, a plan is sent whatever it costs. */
+    private static final double MAX_UNPROVED_PAIRS = 0.5;
+
+    /** Up to this length of a pane, in ticks, an expiry is about as certain as a tick, and counts keep their levels in it. */
+    private static final double MAX_SHORT_PANE_TICKS = 4;
+
+    /** After a longer pane, any two keys can be close. This level then leaves one in a hundred expiries unproved. */
+    private static final int WEIGHT_EXPIRY_LEVEL = SlackLevel.findLevel(1.0 / 256);
 
     /** Below this multiple of the borders' sum, a rank of the prefix is left to the noise of the untracked keys. */
     private static final double MIN_PREFIX_BORDER_RATIO = 2;
-
-    /** A share of the border that falls by this factor at once shows that a window has lost nearly all its counts. */
-    private static final int NEW_PERIOD_BORDER_RATIO = 16;
-
-    /**
-     * Two totals within the rounding of each other cost a round. Under Zipf's law that happens in a tick with a probability of
-     * about k squared times the relative error (journal/rounded-weights.md).
-     */
-    private static final double TICKS_PER_ROUNDING_ROUND = 100;
 
     /**
      * The targets, which are {@code urgent} if the sites that lack them must report again at once.
@@ -88,6 +92,7 @@ public final class Planner {
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
     private Targets targets = Targets.NONE;
+    private final ForecastErrors errors = new ForecastErrors();
     private final ExpirySchedule expiries = new ExpirySchedule();
     private State state = State.MONITORING;
     private Map<Key, Trend> latestTrends = Map.of();
@@ -107,6 +112,9 @@ public final class Planner {
     private long updatedAtMs = Long.MIN_VALUE;
     private long reviewedAtMs = Long.MIN_VALUE;
     private long refreshAtMs = Long.MIN_VALUE;
+
+    /** What a new plan must save, from the latest allocation. A lower risk of a round is no reason for a review. */
+    private double minSavedBits;
 
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;
@@ -140,6 +148,7 @@ public final class Planner {
         previousCounts = input.getReachableCounts();
         Map<Key, Trend> trends = trendTracker.update(input, limits.dormancyThreshold() > 0);
         latestTrends = trends;
+        errors.update(input, trends);
         watchListFull &= limits.capacity() <= targets.limits().capacity();
         boolean wasMonitoring = state == State.MONITORING;
         boolean resolving = !input.reachableResult().isProved();
@@ -147,9 +156,6 @@ public final class Planner {
         if (!input.reachableResult().borderProved()
                 || input.getReachableCertificates().isEmpty()) {
             state = State.LOWERING_BORDERS;
-            if (resolving && limits.borderShare() < targets.limits().borderShare() / NEW_PERIOD_BORDER_RATIO) {
-                limits = limits.withPrecision(0); // The rounding of the old sums hides which keys have any weight.
-            }
             // Which keys matter at rank k shows only when the borders are down.
             Map<Key, Target> retained = watchListTrimmer.trimForNewKeys(input, limits, targets.watchList());
             if (retained.size() < targets.watchList().size()) {
@@ -162,7 +168,8 @@ public final class Planner {
         watchListTrimmer.recordBorderProved();
         List<VerificationResult> results = selectResults(input);
         List<Forecast> forecasts = IntStream.range(0, results.size())
-                .mapToObj(index -> new Forecast(results.get(index), trends, expiries, /* includeLost= */ index > 0))
+                .mapToObj(index -> new Forecast(
+                        input, results.get(index), /* includesLost= */ index > 0, trends, expiries, errors, targets))
                 .toList();
         Set<Key> exactKeys = findExactKeys(results, input.exactCounts());
         if (input.getReachableCertificates().stream().allMatch(certificate -> certificate.getBorder() == 0)) {
@@ -175,36 +182,34 @@ public final class Planner {
                     && !isDormant(key, trends));
         }
 
-        // What a lost site leaves open stays open, so asking for its unrounded sums would be a round in every tick.
-        Set<Key> roundKeys = resolving || limits.precisionBits() == 0 ? exactKeys : Set.of();
         boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
-        if (resolving && !wasMonitoring) {
-            limits = limits.withPrecision(0); // A tie would be within the rounding of every later cut too.
-        }
-        Outlook outlook = new Outlook(input, trends, forecasts, exactKeys);
+        Outlook outlook = new Outlook(input, trends, forecasts, exactKeys, new CostModel(input));
         unchangedOutlook = resolving ? null : outlook;
+        double unprovedPairs = watchListFull ? 0 : estimateUnprovedPairs(forecasts, targets.watchList());
+        double riskBits = unprovedPairs * outlook.costs().getRoundBits();
         boolean planNeeded = !limits.equals(targets.limits())
-                || (!watchListFull
-                        && (roundNeeded
-                                || forecasts.stream().anyMatch(this::isSlackRunningOut)
-                                || (isAtRest && hasUnwatchedRange(input))));
-        if (!planNeeded && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
+                || unprovedPairs > MAX_UNPROVED_PAIRS
+                || (!watchListFull && (roundNeeded || (isAtRest && hasUnwatchedRange(input))));
+        if (!planNeeded && riskBits <= minSavedBits && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
             releaseCutIfStalled(input, watchListFull);
-            return new Decision(targets, !input.isProved(), roundKeys);
+            return new Decision(targets, !input.isProved(), exactKeys);
         }
         reviewedAtMs = input.nowMs();
-        Limits nextLimits = resolving ? limits : limits.withPrecision(choosePrecisionBits(input));
+        Limits nextLimits = resolving ? limits : limits.withExpiryLevel(chooseExpiryLevel(input));
         Allocation allocation = allocateSlack(outlook, nextLimits, !resolving || wasMonitoring);
-        double savedBytes =
-                (createAllocator(outlook, targets.limits()).estimateCurrentBytes(trends) - allocation.reportBytes())
-                        * Math.min(allocation.horizonTicks(), MAX_PAYBACK_TICKS);
-        boolean isUnprofitable = !planNeeded && !roundNeeded && savedBytes < allocation.planBytes();
+        boolean isUnprofitable = !planNeeded
+                && !roundNeeded
+                && createAllocator(outlook).estimateCurrentBits(trends) + riskBits
+                        <= allocation.reportBits()
+                                + estimateUnprovedPairs(forecasts, allocation.watchList())
+                                        * outlook.costs().getRoundBits()
+                                + minSavedBits;
         if (isUnprofitable || repeatsReactivation(outlook, nextLimits, allocation)) {
             releaseCutIfStalled(input, !isUnprofitable);
-            return new Decision(targets, !input.isProved(), roundKeys);
+            return new Decision(targets, !input.isProved(), exactKeys);
         }
         adoptAllocation(outlook, nextLimits, allocation);
-        return new Decision(targets, roundNeeded || resolving, roundKeys);
+        return new Decision(targets, roundNeeded || resolving, exactKeys);
     }
 
     /**
@@ -214,7 +219,7 @@ public final class Planner {
     public Targets refreshTargets() {
         Outlook outlook = unchangedOutlook;
         if (outlook != null && !watchListFull && outlook.input().nowMs() >= refreshAtMs) {
-            Limits limits = targets.limits().withPrecision(choosePrecisionBits(outlook.input()));
+            Limits limits = targets.limits().withExpiryLevel(chooseExpiryLevel(outlook.input()));
             reviewedAtMs = outlook.input().nowMs();
             adoptAllocation(outlook, limits, allocateSlack(outlook, limits, true));
         }
@@ -236,23 +241,29 @@ public final class Planner {
         borderPolicy.recordProof(nowMs);
     }
 
-    /** An exact sum of weights takes 30 bits or more, and the order needs only enough to tell neighbors apart. */
-    private static int choosePrecisionBits(PlannerInput input) {
-        double k = input.result().k();
-        return input.isWeighted() && !input.exactCounts() ? Math.getExponent(TICKS_PER_ROUNDING_ROUND * k * k) + 1 : 0;
+    private static double estimateUnprovedPairs(List<Forecast> forecasts, Map<Key, Target> watchList) {
+        return forecasts.stream()
+                .mapToDouble(forecast -> forecast.estimateUnprovedPairs(watchList))
+                .sum();
     }
 
-    private SlackAllocator createAllocator(Outlook outlook, Limits limits) {
+    private int chooseExpiryLevel(PlannerInput input) {
+        if (expiries.isForecast() && expiries.getLagTicks() <= MAX_SHORT_PANE_TICKS) {
+            return SlackLevel.MAX_STEP;
+        }
+        return input.isWeighted() ? WEIGHT_EXPIRY_LEVEL : SlackLevel.EXACT;
+    }
+
+    private SlackAllocator createAllocator(Outlook outlook) {
         return new SlackAllocator(
                 outlook.forecasts(),
                 targets.watchList(),
                 outlook.input().result().k(),
-                outlook.input().getReachableCertificates().size(),
-                limits.precisionBits());
+                outlook.costs());
     }
 
     private Allocation allocateSlack(Outlook outlook, Limits limits, boolean mayWiden) {
-        return createAllocator(outlook, limits)
+        Allocation allocation = createAllocator(outlook)
                 .allocate(
                         new Constraints(
                                 outlook.exactKeys(),
@@ -260,6 +271,8 @@ public final class Planner {
                                 CapacityPolicy.chooseWatchCapacity(outlook.input(), limits),
                                 CapacityPolicy.chooseOptionalCapacity(outlook.input(), limits)),
                         outlook.input().getAgeTicks());
+        minSavedBits = REPLAN_MARGIN * allocation.getOverheadBitsPerTick();
+        return allocation;
     }
 
     private void adoptAllocation(Outlook outlook, Limits limits, Allocation allocation) {
@@ -381,10 +394,6 @@ public final class Planner {
                 && input.reachableResult().getRanking().stream()
                         .anyMatch(bounds -> bounds.lower() < bounds.upper()
                                 && !targets.watchList().containsKey(bounds.key()));
-    }
-
-    private boolean isSlackRunningOut(Forecast forecast) {
-        return forecast.isSlackRunningOut(targets.watchList());
     }
 
     private boolean isExact(Key key) {

@@ -6,7 +6,7 @@ import io.edgetopk.protocol.certificate.IndexedCertificate;
 import io.edgetopk.protocol.certificate.KeyTable;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
@@ -15,7 +15,8 @@ import java.util.function.ToLongFunction;
  * @param result what the certificates of all sites prove
  * @param reachableResult what those of the reachable sites prove
  * @param hasDormantCapacity false if the coordinator may hold no more dormant keys
- * @param sharedKeys the keys whose increments the sites report anyway, for another ranking
+ * @param sharedLevels the step level of each key whose increments the sites report anyway, for another ranking
+ * @param rankingCount how many rankings share the leader and its messages
  */
 public record PlannerInput(
         List<Site> sites,
@@ -26,7 +27,8 @@ public record PlannerInput(
         int maxSiteCapacity,
         int dormantKeyCount,
         boolean hasDormantCapacity,
-        Set<Key> sharedKeys,
+        Map<Key, Integer> sharedLevels,
+        int rankingCount,
         int tickMs,
         long nowMs) {
     /** A site's latest certificate. */

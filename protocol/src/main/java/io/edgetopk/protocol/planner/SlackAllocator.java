@@ -3,38 +3,30 @@ package io.edgetopk.protocol.planner;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.certificate.SlackLevel;
-import io.edgetopk.protocol.planner.Forecast.RankGap;
+import io.edgetopk.protocol.planner.LevelChooser.Choice;
 import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the projected gaps between neighbors into slack for the sites, after Babcock and Olston, "Distributed Top-K
  * Monitoring" (SIGMOD 2003). What is not handed out is the coordinator's reserve, which absorbs local repairs.
  *
- * <p>Keys that may meet within the horizon get no slack, so they can change order any number of times without a
- * round. A long horizon makes plans rare but more keys exact, so the allocator takes the cheapest horizon.
+ * <p>Keys that may meet within the horizon get little or no slack, so they can change order without a round. A long horizon makes
+ * plans rare but more keys exact, so the allocator takes the cheapest horizon.
  */
 final class SlackAllocator {
-    /** Each is half as long again as the last. A fixed 30 ticks costs 1 to 5 bytes a tick more. */
-    private static final int[] HORIZON_TICKS = {8, 12, 18, 27, 40, 60, 90, 135, 200, 300};
+    /** Each is about half as long again as the last. */
+    private static final int[] HORIZON_TICKS = {4, 6, 9, 13, 18, 27, 40, 60, 90, 135, 200, 300};
 
-    /** The part of a gap that each of its two keys gets as a guard when the guards alone keep the order. */
-    private static final double GUARD_SHARE = 0.45;
-
-    /** The part that each guard, and the pair's slack, get when the order rule keeps the order. */
-    private static final double ORDERED_SHARE = 0.7;
-
-    /**
-     * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many
-     * deviations, or a small part of the gap if that is more, since a distant key will not swap soon.
-     */
-    private static final double NEAR_GUARD_LIMIT = 6.5;
-
-    private static final double DISTANT_GUARD_SHARE = 0.01;
+    /** A plan is expected to last for at most this many ticks. */
+    private static final int MAX_PAYBACK_TICKS = 100;
 
     /** A key joins the watch list at the first {@link RankGap#unwatchedRatio}, and leaves it at the second. */
     private static final double WATCH_RATIO = 0.93;
@@ -47,23 +39,29 @@ final class SlackAllocator {
     private static final double MAX_SPECULATIVE_KEYS_PER_RANK = 0.25;
 
     /** The cost is convex in the horizon apart from noise, so the search ends at this multiple of the best cost. */
-    private static final double MAX_COST_RATIO = 1.2;
+    private static final double MAX_COST_RATIO = 1.1;
 
     /**
      * A watch list with its expected cost.
      *
      * @param truncated true if more keys needed watching than the list may hold
      * @param newKeysPerSite the keys that the plan names because a border bounds them. Lower borders do not reduce the dormant keys to name.
+     * @param reportBits in each tick
+     * @param overheadBits the plan, and the expected cost of failed proofs within the horizon
      */
     record Allocation(
             Map<Key, Target> watchList,
             boolean truncated,
             int horizonTicks,
             double newKeysPerSite,
-            double reportBytes,
-            double planBytes) {
-        double getBytesPerTick() {
-            return reportBytes + planBytes / horizonTicks;
+            double reportBits,
+            double overheadBits) {
+        double getBitsPerTick() {
+            return reportBits + getOverheadBitsPerTick();
+        }
+
+        double getOverheadBitsPerTick() {
+            return overheadBits / Math.min(horizonTicks, MAX_PAYBACK_TICKS);
         }
     }
 
@@ -79,70 +77,74 @@ final class SlackAllocator {
     private final List<Forecast> forecasts;
     private final Map<Key, Target> current;
     private final int k;
-    private final int siteCount;
-    private final int precisionBits;
+    private final CostModel costs;
 
-    SlackAllocator(List<Forecast> forecasts, Map<Key, Target> current, int k, int siteCount, int precisionBits) {
-        this.precisionBits = precisionBits;
+    SlackAllocator(List<Forecast> forecasts, Map<Key, Target> current, int k, CostModel costs) {
         this.forecasts = forecasts;
         this.current = current;
         this.k = k;
-        this.siteCount = Math.max(1, siteCount);
+        this.costs = costs;
     }
 
     /** Returns the cheapest allocation. A forecast reaches no further ahead than the counts are old. */
     Allocation allocate(Constraints constraints, double ageTicks) {
-        Allocation best = allocateForHorizon(constraints, HORIZON_TICKS[0]);
+        List<GapSweep> sweeps = forecasts.stream().map(GapSweep::new).toList();
+        Allocation best = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[0]);
         for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
-            Allocation candidate = allocateForHorizon(constraints, HORIZON_TICKS[index]);
-            if (candidate.truncated() || candidate.getBytesPerTick() > MAX_COST_RATIO * best.getBytesPerTick()) {
+            Allocation candidate = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[index]);
+            if (candidate.truncated() || candidate.getBitsPerTick() > MAX_COST_RATIO * best.getBitsPerTick()) {
                 break;
             }
-            best = candidate.getBytesPerTick() < best.getBytesPerTick() ? candidate : best;
+            best = candidate.getBitsPerTick() < best.getBitsPerTick() ? candidate : best;
         }
         return best;
     }
 
-    /** Returns the expected report bytes a tick of the current watch list. */
-    double estimateCurrentBytes(Map<Key, Trend> trends) {
-        double bytes = 0;
+    /** Returns the expected report bits a tick of the current watch list. */
+    double estimateCurrentBits(Map<Key, Trend> trends) {
+        double bits = 0;
         for (Map.Entry<Key, Target> entry : current.entrySet()) {
             Trend trend = trends.get(entry.getKey());
-            bytes += trend == null ? 0 : estimateBytes(trend, entry.getValue().guard());
+            bits += trend == null
+                    ? 0
+                    : costs.estimateReportBits(trend, entry.getValue().guard());
         }
-        return bytes;
+        return bits;
     }
 
-    private Allocation allocateForHorizon(Constraints constraints, int horizonTicks) {
-        Map<Trend, Integer> widestGuards = new LinkedHashMap<>();
+    private Allocation allocateForHorizon(List<GapSweep> sweeps, Constraints constraints, int horizonTicks) {
+        Map<Trend, List<RankGap>> gapsByTrend = new LinkedHashMap<>();
         Set<Key> requiredKeys = new HashSet<>(constraints.exactKeys());
         Set<Key> neededKeys = new HashSet<>(constraints.exactKeys());
         // If the list is truncated, it keeps the ranked keys of every ranking, and then the unproved ones.
-        forecasts.forEach(forecast -> forecast.getRanking().forEach(trend -> widestGuards.put(trend, SlackLevel.MAX)));
-        forecasts.forEach(forecast ->
-                forecast.findTrends(constraints.exactKeys()).forEach(trend -> widestGuards.put(trend, SlackLevel.MAX)));
+        forecasts.forEach(
+                forecast -> forecast.getRanking().forEach(trend -> gapsByTrend.put(trend, new ArrayList<>())));
+        forecasts.forEach(forecast -> forecast.findTrends(constraints.exactKeys())
+                .forEach(trend -> gapsByTrend.put(trend, new ArrayList<>())));
         List<RankGap> gaps = List.of();
-        for (Forecast forecast : forecasts) {
-            gaps = forecast.computeGaps(horizonTicks);
-            for (int index = 0; index < gaps.size(); index++) {
-                RankGap gap = gaps.get(index);
-                Key key = gap.trend().key;
-                boolean watched = current.containsKey(key);
-                boolean needsRule = !gap.trend().isExactUnwatched()
-                        && !(watched && gap.trend().fitsInHeadroom());
-                if (index < k || (watched && needsRule && !constraints.mayWiden())) {
-                    requiredKeys.add(key);
+        for (int forecastIndex = 0; forecastIndex < forecasts.size(); forecastIndex++) {
+            gaps = sweeps.get(forecastIndex).extendTo(horizonTicks);
+            for (RankGap gap : gaps) {
+                Trend trend = gap.trend;
+                boolean watched = current.containsKey(trend.key);
+                boolean needsRule = !trend.isExactUnwatched() && !(watched && trend.fitsInHeadroom());
+                if (gap.isRanked || (watched && needsRule && !constraints.mayWiden())) {
+                    requiredKeys.add(trend.key);
                 }
-                if (index < k || (watched && needsRule && forecast.wouldReachRanking(gap.trend()))) {
-                    neededKeys.add(key);
+                if (gap.isRanked
+                        || (watched && needsRule && forecasts.get(forecastIndex).wouldReachRanking(trend))) {
+                    neededKeys.add(trend.key);
                 }
-                if (requiredKeys.contains(key)
-                        || (needsRule && gap.unwatchedRatio() > (watched ? UNWATCH_RATIO : WATCH_RATIO))) {
-                    int guard = constraints.exactKeys().contains(key) ? SlackLevel.EXACT : findWidestGuard(gaps, index);
-                    widestGuards.merge(gap.trend(), guard, Math::min);
+                if (requiredKeys.contains(trend.key)
+                        || (needsRule && gap.unwatchedRatio > (watched ? UNWATCH_RATIO : WATCH_RATIO))) {
+                    gapsByTrend
+                            .computeIfAbsent(trend, unused -> new ArrayList<>())
+                            .add(gap);
                 }
             }
         }
+
+        var chooser = new LevelChooser(costs, forecasts, horizonTicks);
         Map<Key, Target> watchList = new LinkedHashMap<>();
         int remainingCapacity = constraints.capacity();
         int remainingOptionalCapacity = constraints.optionalCapacity() < constraints.capacity()
@@ -151,11 +153,12 @@ final class SlackAllocator {
                 : Integer.MAX_VALUE;
         double newKeysPerSite = 0;
         double untrackedKeysPerSite = 0;
-        double reportBytes = 0;
-        double planBytes = CostModel.PLAN_BYTES;
-        for (Map.Entry<Trend, Integer> entry : widestGuards.entrySet()) {
+        double reportBits = 0;
+        double overheadBits = costs.getPlanBits();
+        for (Map.Entry<Trend, List<RankGap>> entry : gapsByTrend.entrySet()) {
             Trend trend = entry.getKey();
-            double newShare = current.containsKey(trend.key) ? 0 : 1 - (double) trend.trackingSiteCount / siteCount;
+            Target old = current.get(trend.key);
+            double newShare = old != null ? 0 : 1 - (double) trend.trackingSiteCount / costs.getSiteCount();
             if (newShare > 0
                     && !requiredKeys.contains(trend.key)
                     && newKeysPerSite > MAX_SPECULATIVE_KEYS + MAX_SPECULATIVE_KEYS_PER_RANK * k) {
@@ -167,75 +170,44 @@ final class SlackAllocator {
             }
             remainingCapacity -= Limits.getCapacityUnits(trend.key);
             if (remainingCapacity >= 0) {
-                int guard = chooseGuard(trend, entry.getValue(), horizonTicks, constraints.mayWiden());
-                watchList.put(trend.key, new Target(guard, null, 0));
+                Choice choice = chooser.chooseLevel(trend, entry.getValue(), old, getMaxLevel(trend, constraints));
+                watchList.put(trend.key, new Target(choice.level(), null, 0));
                 newKeysPerSite += newShare;
                 untrackedKeysPerSite += trend.isDormant && trend.untracked == 0 ? 0 : newShare;
-                reportBytes += estimateBytes(trend, guard);
-                planBytes += newShare * trend.key.getLength() * CostModel.KEY_COMPRESSION_RATIO;
+                reportBits += choice.reportBits();
+                overheadBits += choice.riskBits() + newShare * trend.key.getLength() * CostModel.NAME_BITS_PER_BYTE;
             }
         }
-        addOrderRules(gaps, watchList);
+        addOrderRules(chooser, gaps, watchList);
         for (Map.Entry<Key, Target> entry : watchList.entrySet()) {
-            planBytes += entry.getValue().equals(current.get(entry.getKey())) ? 0 : CostModel.ASSIGNMENT_BYTES;
+            overheadBits += estimateChangeBits(current.get(entry.getKey()), entry.getValue());
         }
         return new Allocation(
-                watchList, remainingCapacity < 0, horizonTicks, untrackedKeysPerSite, reportBytes, planBytes);
+                watchList, remainingCapacity < 0, horizonTicks, untrackedKeysPerSite, reportBits, overheadBits);
     }
 
-    private int findWidestGuard(List<RankGap> gaps, int index) {
-        RankGap gap = gaps.get(index);
-        boolean orderedBelow = index + 1 < gaps.size() && isOrderable(gaps.get(index + 1));
-        double width = Math.min(
-                gap.above() * (isOrderable(gap) ? ORDERED_SHARE : GUARD_SHARE),
-                gap.below() * (orderedBelow ? ORDERED_SHARE : GUARD_SHARE));
-        if (width <= 0 || gap.trend().deviationSum == 0) {
+    private int getMaxLevel(Trend trend, Constraints constraints) {
+        Target old = current.get(trend.key);
+        if (constraints.exactKeys().contains(trend.key)) {
             return SlackLevel.EXACT;
         }
-        double multiple = width / gap.trend().deviationSum;
-        return SlackLevel.findLevel(Math.min(multiple, Math.max(NEAR_GUARD_LIMIT, multiple * DISTANT_GUARD_SHARE)));
+        return old == null || constraints.mayWiden() ? SlackLevel.MAX : old.guard();
     }
 
-    /**
-     * The order rule bounds the difference of two residuals, so it allows wider guards than they would by themselves.
-     * It is not used for two rankings at once, because their orders differ.
-     */
-    private boolean isOrderable(RankGap gap) {
-        return forecasts.size() == 1 && !gap.predecessor().key.equals(gap.trend().key);
-    }
-
-    /** Keeps the current guard if it is still safe and a wider one would not repay its assignment and a later one back. */
-    private int chooseGuard(Trend trend, int widest, int horizonTicks, boolean mayWiden) {
-        int guard = estimateBytes(trend, widest) < estimateBytes(trend, SlackLevel.EXACT) ? widest : SlackLevel.EXACT;
-        Target old = current.get(trend.key);
-        if (old == null || old.guard() > widest) {
-            return guard;
-        }
-        double savedBytes = (estimateBytes(trend, old.guard()) - estimateBytes(trend, guard)) * horizonTicks;
-        return mayWiden && savedBytes > 2 * CostModel.ASSIGNMENT_BYTES ? guard : old.guard();
-    }
-
-    /** Gives the order rule to each pair of neighbors whose guards do not imply it. */
-    private void addOrderRules(List<RankGap> gaps, Map<Key, Target> watchList) {
-        for (RankGap gap : gaps.subList(0, Math.min(k, gaps.size()))) {
-            Trend first = gap.predecessor();
-            Trend second = gap.trend();
-            Target firstTarget = watchList.get(first.key);
-            Target target = watchList.get(second.key);
-            if (firstTarget == null || target == null || !isOrderable(gap)) {
-                continue;
-            }
-            double guardSum = SlackLevel.getMultiple(firstTarget.guard()) * first.deviationSum
-                    + SlackLevel.getMultiple(target.guard()) * second.deviationSum;
-            if (guardSum > 0 && guardSum > 2 * GUARD_SHARE * gap.above()) {
-                int slack = SlackLevel.findLevel(
-                        ORDERED_SHARE * gap.above() * 2 / (first.deviationSum + second.deviationSum));
-                watchList.put(second.key, new Target(target.guard(), first.key, slack));
+    private static void addOrderRules(LevelChooser chooser, List<RankGap> gaps, Map<Key, Target> watchList) {
+        for (RankGap gap : gaps) {
+            Target predecessorTarget = gap.predecessor == null ? null : watchList.get(gap.predecessor.key);
+            if (predecessorTarget != null) {
+                watchList.computeIfPresent(
+                        gap.trend.key, (key, target) -> chooser.addOrderRule(gap, target, predecessorTarget));
             }
         }
     }
 
-    private double estimateBytes(Trend trend, int guard) {
-        return CostModel.estimateBytesPerTick(trend, guard, siteCount, precisionBits);
+    private static double estimateChangeBits(@Nullable Target old, Target target) {
+        if (old == null || !Objects.equals(old.predecessor(), target.predecessor()) || old.slack() != target.slack()) {
+            return CostModel.ASSIGNMENT_BITS;
+        }
+        return old.guard() == target.guard() ? 0 : CostModel.LEVEL_CHANGE_BITS;
     }
 }

@@ -36,11 +36,9 @@ public record Targets(Limits limits, Map<Key, Target> watchList, Map<Key, Rule> 
         return new Targets(limits, newWatchList, dormantRules, newMarks);
     }
 
-    /** Returns the keys whose counts are in every report. */
-    public Stream<Key> findExactKeys() {
-        return watchList.entrySet().stream()
-                .filter(entry -> entry.getValue().guard() == SlackLevel.EXACT)
-                .map(Map.Entry::getKey);
+    /** Returns the targets whose counts are in every report. */
+    public Stream<Map.Entry<Key, Target>> findDueTargets() {
+        return watchList.entrySet().stream().filter(entry -> entry.getValue().guard() <= SlackLevel.MAX_STEP);
     }
 
     /** A {@link Rule} that names its predecessor by key. */

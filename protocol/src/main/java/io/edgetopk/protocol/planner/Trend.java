@@ -2,11 +2,18 @@ package io.edgetopk.protocol.planner;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.Rule;
+import io.edgetopk.protocol.certificate.SlackLevel;
 
 /** One key's sums over the sites, from which the planner projects its total. Rates are per tick. */
 final class Trend {
     /** Slopes follow the true growth with about this lag. */
     private static final double SLOPE_LAG_TICKS = 3;
+
+    /** Shares of expired weight follow with a lag of about this many panes. */
+    private static final double EXPIRY_LAG_PANES = 2.5;
+
+    /** A guard hides a change of rate for at most about this many ticks. */
+    private static final int MAX_HIDDEN_TICKS = 20;
 
     /** The variance of a slope, relative to that of one tick's growth. */
     private static final double SLOPE_ERROR = 0.1;
@@ -42,9 +49,6 @@ final class Trend {
 
     /** What the key loses when the weight of one tick expires. */
     double expiry;
-
-    /** True if the sites report its increments anyway. */
-    boolean isShared;
 
     /** The sum of the deviations: the slack that one unit of width takes at all reachable sites together. */
     double deviationSum;
@@ -113,6 +117,16 @@ final class Trend {
         return volatility * growth * growth;
     }
 
+    /** Returns the slack that {@code level} gives the key at all reachable sites together. */
+    double getWidth(int level) {
+        return SlackLevel.getMultiple(level) * deviationSum;
+    }
+
+    /** Returns the largest error of the total that a guard of any width hides, as a standard deviation. */
+    double getMaxHiddenDrift() {
+        return getUncertainty(MAX_HIDDEN_TICKS, 0, 0);
+    }
+
     /** Returns the projected total at the reachable sites that track the key. */
     double getEstimate(int ticks, double expiredTicks) {
         return Math.max(0, estimate + growth * ticks - expiry * expiredTicks);
@@ -125,15 +139,15 @@ final class Trend {
 
     /** Returns the standard deviation of the projection. What leaves a window is as uncertain as what enters it. */
     double getUncertainty(int ticks, double expiredTicks, double expiryLagTicks) {
-        double expiryVariance =
-                expiredTicks == 0 ? 0 : computeVariance(expiry, expiry * getDispersion(), expiredTicks, expiryLagTicks);
+        double expiryVariance = expiredTicks == 0
+                ? 0
+                : computeVariance(expiry, expiry * getDispersion(), expiredTicks, EXPIRY_LAG_PANES * expiryLagTicks);
         return Math.sqrt(computeVariance(growth, variance, ticks, SLOPE_LAG_TICKS) + expiryVariance);
     }
 
     /** Adds the noise, the error of the rate, and a random walk of the rate. */
     private double computeVariance(double rate, double noiseVariance, double ticks, double lagTicks) {
-        double walkTicks = ticks + lagTicks;
         return noiseVariance * ticks * (1 + SLOPE_ERROR * ticks)
-                + volatility * rate * rate * walkTicks * walkTicks * walkTicks / 3;
+                + volatility * rate * rate * ticks * ticks * (ticks / 3 + lagTicks);
     }
 }

@@ -95,7 +95,7 @@ final class TrendTracker {
             trend.untrackedVelocity = Math.max(0, trend.untrackedVelocity + borderVelocity);
             trend.lostUpper = Math.max(trend.lostLower, trend.lostUpper + lostBorderSum);
             trend.unwatchedSlack = allowsDormancy && trend.growth == 0 ? 0 : trend.unwatchedSlack;
-            trend.isShared = input.sharedKeys().contains(trend.key);
+
             History history = histories.get(trend.key);
             trend.volatility = history == null ? medianVolatility : (history.volatility() + medianVolatility) / 2;
         }

@@ -54,7 +54,7 @@ final class YoungPlanner {
                 }
             }
         }
-        Limits youngLimits = CapacityPolicy.allowForGrowth(input, limits.withPrecision(0));
+        Limits youngLimits = CapacityPolicy.allowForGrowth(input, limits.withExpiryLevel(SlackLevel.EXACT));
         boolean fits = watchList.size() <= MAX_WATCHED_KEYS_PER_RANK * result.k()
                 && WatchListTrimmer.sumUnits(watchList) <= WatchListTrimmer.getMaxRetainedUnits(youngLimits);
         if (!fits || youngLimits.holdCut() || youngLimits.dormancyThreshold() > 0) {

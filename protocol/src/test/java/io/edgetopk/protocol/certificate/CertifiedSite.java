@@ -119,9 +119,9 @@ final class CertifiedSite {
         List<Plan.Assignment> assignments = new ArrayList<>();
         int unwatchedPercent = random.nextInt(3) * 50;
         for (int reference = -newKeys.size(); reference < 0; reference++) {
-            int guard = random.nextInt(random.nextBoolean() ? 3 : SlackLevel.LOCAL);
+            int guard = random.nextInt(3) == 0 ? SlackLevel.EXACT : createRandomLevel(random);
             int predecessor = random.nextBoolean() ? reference + 1 : random.nextInt(-newKeys.size(), 5);
-            Rule watch = new Rule(guard, predecessor, random.nextInt(predecessor == 0 ? 2 : 4));
+            Rule watch = new Rule(guard, predecessor, predecessor == 0 ? random.nextInt(2) : createRandomLevel(random));
             Rule release = random.nextBoolean() ? Rule.createDormant(0.125 * random.nextInt(2)) : Rule.LOCAL;
 
             assignments.add(new Plan.Assignment(reference, random.nextInt(100) < unwatchedPercent ? release : watch));
@@ -132,7 +132,7 @@ final class CertifiedSite {
                 random.nextInt(random.nextInt(3) == 0 ? 8 : 20),
                 false,
                 random.nextInt(4),
-                kind == Kind.WEIGHTED_WINDOW ? random.nextInt(5) : 0);
+                random.nextInt(SlackLevel.MAX_STEP + 1));
         return new Plan(
                 false,
                 limits.withLocators(LOCATORS.getBitCount(), allowsLocators ? LocatorMode.ON : LocatorMode.OFF),
@@ -140,13 +140,18 @@ final class CertifiedSite {
                 assignments);
     }
 
+    /** Half of the levels are the coarsest steps and the narrowest guards, which matter even with small counts. */
+    private static int createRandomLevel(Random random) {
+        return random.nextBoolean() ? SlackLevel.MAX_STEP + random.nextInt(-2, 4) : random.nextInt(SlackLevel.LOCAL);
+    }
+
     /** Seals a cut and reports it. Returns the encoded diff. */
     Payload report(List<Plan> plans, long byteBudget) {
         Certificate draft = getCertificate();
         List<Payload> encodedPlans = new ArrayList<>();
         for (Plan plan : plans) {
-            encodedPlans.add(PlanCodec.encode(plan));
-            assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), key -> key))
+            encodedPlans.add(PlanCodec.encode(plan, draft));
+            assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), draft, key -> key))
                     .isEqualTo(plan);
             draft = draft.adopt(plan);
         }

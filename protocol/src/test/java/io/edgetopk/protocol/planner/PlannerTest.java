@@ -192,7 +192,8 @@ class PlannerTest {
                 maxCapacity,
                 0,
                 true,
-                Set.of(),
+                Map.of(),
+                1,
                 1500,
                 nowMs));
         boolean isChanged = !decision.targets().equals(targets);
@@ -204,8 +205,7 @@ class PlannerTest {
                     ? decision.unprovedKeys().isEmpty()
                             || !builder.isExactFor(site.certificate, decision.unprovedKeys())
                     : isChanged) {
-                site.addPlan(builder.computeDelta(
-                                site.certificate, decision.urgent(), decision.unprovedKeys(), Integer.MAX_VALUE)
+                site.addPlan(builder.computeDelta(site.certificate, decision.urgent(), Integer.MAX_VALUE)
                         .plan());
             }
         }

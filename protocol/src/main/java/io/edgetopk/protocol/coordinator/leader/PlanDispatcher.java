@@ -301,7 +301,7 @@ final class PlanDispatcher {
                     .filter(candidate -> candidate.id() == ranking.state.id)
                     .findFirst()
                     .orElseThrow();
-            ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
+            ranking.planner.update(registry.getSettings(entry), Map.of(), schedule.getTickMs(), nowMs);
         }
         RankingPlanner.Decision decision = ranking.planner.getFirstDecision(isUrgent);
         return () -> {
@@ -323,14 +323,14 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             if (dueRankingIds.contains(entry.id())) {
                 PlannerRun run = new PlannerRun(getRanking(entry.id()));
-                Set<Key> sharedKeys = findSharedKeys(entry);
+                Map<Key, Integer> sharedLevels = findSharedLevels(entry);
                 runs.add(run);
                 updates.add(() -> {
                     WireAccounting.selectRanking(entry.id());
                     RankingPlanner planner = run.ranking.planner;
                     run.decision = planner.findInheritedRound(nowMs)
                             .orElseGet(() -> planner.update(
-                                    registry.getSettings(entry), sharedKeys, schedule.getTickMs(), nowMs));
+                                    registry.getSettings(entry), sharedLevels, schedule.getTickMs(), nowMs));
                 });
             }
         }
@@ -371,17 +371,18 @@ final class PlanDispatcher {
     }
 
     /**
-     * Returns the keys that are exact in the rankings that count the same events in a shorter window. Those need the most
+     * Returns the levels of the keys that are due in the rankings that count the same events in a shorter window. Those need the most
      * exact keys, and a fixed order keeps two rankings from each relying on the other.
      */
-    private Set<Key> findSharedKeys(RankingCatalog.Entry entry) {
+    private Map<Key, Integer> findSharedLevels(RankingCatalog.Entry entry) {
         RankingDefinition definition = entry.definition();
         return registry.getCatalog().entries().stream()
                 .filter(other -> other.definition().projection().equals(definition.projection())
                         && other.definition().siteLabels().equals(definition.siteLabels())
                         && getLengthMs(other.definition().window()) < getLengthMs(definition.window()))
-                .flatMap(other -> getRanking(other.id()).planner.getTargets().findExactKeys())
-                .collect(Collectors.toSet());
+                .flatMap(other -> getRanking(other.id()).planner.getTargets().findDueTargets())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, target -> target.getValue().guard(), Math::min));
     }
 
     private static long getLengthMs(Window window) {

@@ -141,14 +141,14 @@ final class PlanStream {
     }
 
     private Plan computePlan(RankingPlanner.Decision decision) {
-        PlanBuilder.Delta delta = decision.builder()
-                .computeDelta(createDraft(), decision.isUrgent(), decision.unprovedKeys(), keyByteBudget);
+        PlanBuilder.Delta delta = decision.builder().computeDelta(createDraft(), decision.isUrgent(), keyByteBudget);
         planIncomplete = !delta.complete() || decision.isAdditive();
         return decision.isAdditive() ? delta.plan().retainWatchRules() : delta.plan();
     }
 
     private Payload addPlan(Plan plan) {
-        Payload encoded = PlanCodec.encode(plan);
+        // The site may have evicted a key that an earlier plan watches, so only the committed rules are certain.
+        Payload encoded = PlanCodec.encode(plan, plans.isEmpty() ? committed.get() : Certificate.EMPTY);
         plans.add(encoded);
         unadoptedPlans.add(encoded);
         return encoded;

@@ -166,9 +166,9 @@ final class RankingPlanner {
         return builder.getTargets();
     }
 
-    /** {@code sharedKeys} are exact in another ranking of the same events. */
-    Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
-        PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
+    /** See {@link PlannerInput#sharedLevels}. */
+    Decision update(CoordinatorSettings settings, Map<Key, Integer> sharedLevels, int tickMs, long nowMs) {
+        PlannerInput input = createPlannerInput(settings, sharedLevels, tickMs, nowMs);
         provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
         latestInput = input;
         naming.prepareUpdate(input, planner, ranking.getLocators());
@@ -262,7 +262,8 @@ final class RankingPlanner {
                         : 0);
     }
 
-    private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
+    private PlannerInput createPlannerInput(
+            CoordinatorSettings settings, Map<Key, Integer> sharedLevels, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
         List<RankedSite> sites = removeLateSites(all.sites(), nowMs);
         VerificationResult result = all.result();
@@ -284,7 +285,8 @@ final class RankingPlanner {
                 all.siteCapacity(),
                 ranking.getDormantKeys().getKeyCount(),
                 hasDormantCapacity(settings.k()),
-                sharedKeys,
+                sharedLevels,
+                registry.getCatalog().entries().size(),
                 tickMs,
                 nowMs);
     }

@@ -1,0 +1,50 @@
+package io.edgetopk.protocol.planner;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * The totals of a {@link Forecast}'s keys at one tick, by their present index.
+ *
+ * @param lower with {@code upper}, the range that remains without any slack: that of the borders and of the lost sites
+ * @param deviations the standard deviation of each total
+ */
+record Projection(int ticks, double[] lower, double[] upper, double[] deviations) {
+    /** Two constant totals are this uncertain, which keeps the density of their tie finite. */
+    private static final double MIN_DEVIATION = 0.25;
+
+    /** Returns the indexes by descending total. Equal totals keep their order. */
+    int[] sortIndexes() {
+        int[] indexes = new int[lower.length];
+        Arrays.setAll(indexes, index -> index);
+        IntArrays.mergeSort(indexes, (first, second) -> Double.compare(lower[second], lower[first]));
+        return indexes;
+    }
+
+    double getBandLower(int index) {
+        return lower[index] - Forecast.BAND_DEVIATIONS * deviations[index];
+    }
+
+    double getBandUpper(int index) {
+        return upper[index] + Forecast.BAND_DEVIATIONS * deviations[index];
+    }
+
+    /** Returns the index with the {@code rank}-th largest {@link #getBandLower}, counting from 1. */
+    int findIndexByBandLower(int rank) {
+        int[] indexes = new int[lower.length];
+        Arrays.setAll(indexes, index -> index);
+        IntArrays.mergeSort(indexes, (first, second) -> Double.compare(getBandLower(second), getBandLower(first)));
+        return indexes[rank - 1];
+    }
+
+    /** Returns by how much the key at {@code first} is certain to lead that at {@code second}, apart from their slack. */
+    double getLead(int first, int second) {
+        return lower[first] - upper[second];
+    }
+
+    /** Returns the standard deviation of the difference of two totals. */
+    double getDeviation(int first, int second) {
+        return Math.sqrt(deviations[first] * deviations[first] + deviations[second] * deviations[second])
+                + MIN_DEVIATION;
+    }
+}
