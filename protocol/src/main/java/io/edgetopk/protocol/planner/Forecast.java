@@ -132,8 +132,7 @@ final class Forecast {
     Projection project(int ticks) {
         double expiredTicks = expiries.getExpiredTicks(ticks);
         double scale = errors.getScale() * (LASTING_SCALE_SHARE + (1 - LASTING_SCALE_SHARE) / Math.max(1, ticks));
-        var projection =
-                new Projection(ticks, new double[trends.size()], new double[trends.size()], new double[trends.size()]);
+        var projection = new Projection(ticks, trends.size());
         for (int index = 0; index < trends.size(); index++) {
             Trend trend = trends.get(index);
             Target target = targets[index];
@@ -141,9 +140,11 @@ final class Forecast {
             double hidden = target == null || target.guard() <= SlackLevel.MAX_STEP
                     ? 0
                     : Math.min(HIDDEN_DRIFT_SHARE * trend.getWidth(target.guard()), trend.getMaxHiddenDrift());
-            projection.lower()[index] = getLower(trend, ticks, expiredTicks);
-            projection.upper()[index] = getUpper(trend, ticks, expiredTicks);
-            projection.deviations()[index] = Math.sqrt(uncertainty * uncertainty + hidden * hidden);
+            projection.setTotal(
+                    index,
+                    getLower(trend, ticks, expiredTicks),
+                    getUpper(trend, ticks, expiredTicks),
+                    Math.sqrt(uncertainty * uncertainty + hidden * hidden));
         }
         return projection;
     }

@@ -88,7 +88,7 @@ final class GapSweep {
 
     private Approach createApproach(Projection projection, int first, int second, int other) {
         return new Approach(
-                projection.ticks(),
+                projection.ticks,
                 gaps.get(other).trend,
                 projection.getLead(first, second),
                 projection.getDeviation(first, second));

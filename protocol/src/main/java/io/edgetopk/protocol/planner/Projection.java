@@ -3,15 +3,33 @@ package io.edgetopk.protocol.planner;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
-/**
- * The totals of a {@link Forecast}'s keys at one tick, by their present index.
- *
- * @param lower with {@code upper}, the range that remains without any slack: that of the borders and of the lost sites
- * @param deviations the standard deviation of each total
- */
-record Projection(int ticks, double[] lower, double[] upper, double[] deviations) {
+/** The totals of a {@link Forecast}'s keys at one tick, by their present index. */
+final class Projection {
     /** Two constant totals are this uncertain, which keeps the density of their tie finite. */
     private static final double MIN_DEVIATION = 0.25;
+
+    final int ticks;
+
+    /** The range that remains without any slack: that of the borders and of the lost sites. */
+    private final double[] lower;
+
+    private final double[] upper;
+
+    /** The standard deviation of each total. */
+    private final double[] deviations;
+
+    Projection(int ticks, int keyCount) {
+        this.ticks = ticks;
+        lower = new double[keyCount];
+        upper = new double[keyCount];
+        deviations = new double[keyCount];
+    }
+
+    void setTotal(int index, double lowerTotal, double upperTotal, double deviation) {
+        lower[index] = lowerTotal;
+        upper[index] = upperTotal;
+        deviations[index] = deviation;
+    }
 
     /** Returns the indexes by descending total. Equal totals keep their order. */
     int[] sortIndexes() {

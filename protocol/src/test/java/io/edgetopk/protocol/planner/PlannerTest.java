@@ -126,10 +126,11 @@ class PlannerTest {
 
     @Test
     void surpriseTakesOneRoundThatSkipsTheExactSite() {
-        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 3000));
+        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 30, "d", 30));
+        assertThat(List.of(getTarget("c"), getTarget("d"))).allMatch(target -> target.guard() == SlackLevel.EXACT);
         roundCount = 0;
         sites.forEach(site -> site.planCount = 0);
-        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 5000);
+        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 50);
         runTicks(1, Map.of());
         assertThat(roundCount).isOne();
         assertThat(getTarget("new").guard()).isEqualTo(SlackLevel.EXACT);
