@@ -187,7 +187,10 @@ final class Estimator {
                     1, Doubles.max(Doubles.min(MAX_DRIFT_GAIN, driftGain), elapsed / (coverage.total() + 1.0)));
             gain += (1 - gain) * surpriseGain;
             slope = FixedPointRatio.divide(expected + gain * residual * growthPart, (double) elapsed);
-            double change = Math.abs(residual) - RATE_JUMP_DEVIATIONS * Math.sqrt(variance);
+            // A repair is beyond its guard however it is rounded, but a step can be all of a due count's residual.
+            double change = Math.abs(residual)
+                    - RATE_JUMP_DEVIATIONS * Math.sqrt(Doubles.max(0, variance - roundingVariance))
+                    - (entry.guard() <= SlackLevel.MAX_STEP ? errorSum : 0);
             boolean hasJumped = change > RATE_JUMP_SHARE * Doubles.max(expected, expected + residual);
             allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {

@@ -34,7 +34,7 @@ final class CostModel {
     private static final double PLANS_PER_ROUND = 4;
 
     /** An index, a sign and a cell. */
-    private static final double REPAIR_BITS = 12;
+    private static final double REPAIR_BITS = 11;
 
     /** The error of the slope adds this part to the variance of a residual. */
     private static final double SLOPE_ERROR_VARIANCE = 0.15;
@@ -42,7 +42,10 @@ final class CostModel {
     /** A slope lags behind a drifting rate. The variance of that error is this multiple of the variance of its change. */
     private static final double DRIFT_VARIANCE = 6;
 
-    /** What a rare event takes beyond the logarithm of its mean interval. */
+    /** What a rounded count takes beyond its entropy, because rounding disturbs the slope, with a charge for decoding it in every tick. */
+ private static final double ROUNDED_EXTRA_BITS = 0.4;
+
+/** What a rare event takes beyond the logarithm of its mean interval. */
     private static final double RARE_EVENT_EXTRA_BITS = 2.3;
 
     /** A step level saves nothing unless it rounds the count of an average site by this much. */
@@ -112,7 +115,7 @@ final class CostModel {
         // Where most ticks have no event, a count takes about the entropy of its events.
         return dispersion == 1 && eventsPerTick < 1 && eventsPerTick > 0
                 ? Math.min(bits, eventsPerTick * (RARE_EVENT_EXTRA_BITS - computeLog2(eventsPerTick)))
-                : bits;
+                : bits + (error > 0 ? ROUNDED_EXTRA_BITS : 0);
     }
 
     /** Returns by how much a step level rounds the count of an average site. */

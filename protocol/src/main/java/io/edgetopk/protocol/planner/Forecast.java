@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.planner;
 
+import java.util.Arrays;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
@@ -15,7 +16,10 @@ final class Forecast {
     /** The half-width of a key's projected band, in standard deviations. */
     static final double BAND_DEVIATIONS = 2;
 
-    /** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
+    /** The same for the decision to watch a key, without the measured scale. */
+ private static final double WATCH_DEVIATIONS = 2;
+
+/** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
     private static final double LOGISTIC_SLOPE = 1.8;
 
     /** Beyond this many deviations, the probability is taken as 0. */
@@ -26,6 +30,12 @@ final class Forecast {
 
     /** Rounding and uneven load add to the error of one tick, and do not accumulate. This part of its measured scale lasts. */
     private static final double LASTING_SCALE_SHARE = 0.6;
+
+    /**
+     * A key without a rule counts as unproved once it is within this many deviations of another. A probability would overstate that risk,
+     * because the sites make a key exact by themselves if it rises fast.
+     */
+    private static final double UNWATCHED_DEVIATIONS = 1.5;
 
     private final List<Trend> trends;
 
@@ -129,6 +139,23 @@ final class Forecast {
         return getUpper(trend, 0, 0) + trend.unwatchedSlack >= getLower(trends.get(k - 1), 0, 0);
     }
 
+    /** Returns each key's upper bound after {@code ticks} if it were not watched, relative to the k-th count. */
+    double[] computeUnwatchedRatios(int ticks) {
+        double expiredTicks = expiries.getExpiredTicks(ticks);
+        double[] lower = new double[trends.size()];
+        double[] ratios = new double[trends.size()];
+        for (int index = 0; index < trends.size(); index++) {
+            Trend trend = trends.get(index);
+            double margin = WATCH_DEVIATIONS * trend.getUncertainty(ticks, expiredTicks, expiries.getLagTicks());
+            lower[index] = getLower(trend, ticks, expiredTicks) - margin;
+            ratios[index] = getUpper(trend, ticks, expiredTicks) + margin + trend.unwatchedSlack;
+        }
+        Arrays.sort(lower);
+        double threshold = Math.max(k == 0 ? 0 : lower[lower.length - k], Double.MIN_NORMAL);
+        Arrays.setAll(ratios, index -> ratios[index] / threshold);
+        return ratios;
+    }
+
     Projection project(int ticks) {
         double expiredTicks = expiries.getExpiredTicks(ticks);
         double scale = errors.getScale() * (LASTING_SCALE_SHARE + (1 - LASTING_SCALE_SHARE) / Math.max(1, ticks));
@@ -159,9 +186,14 @@ final class Forecast {
             int first = order[Math.min(position, k) - 1];
             int second = order[position];
             Target target = watchList.get(trends.get(second).key);
-            double slack = getSlack(first, watchList.get(trends.get(first).key), hasExpiry)
-                    + getSlack(second, target, hasExpiry);
-            if (slack == 0 && (target != null || trends.get(second).untracked == 0)) {
+            double secondSlack = getSlack(second, target, hasExpiry);
+            double slack = getSlack(first, watchList.get(trends.get(first).key), hasExpiry) + secondSlack;
+            if (target == null && secondSlack + trends.get(second).untracked > 0) {
+                double margin = UNWATCHED_DEVIATIONS
+                        * (trends.get(first).getUncertainty(1, 0, 0) + trends.get(second).getUncertainty(1, 0, 0));
+                pairCount += next.getLead(first, second) - margin < slack ? 1 : 0;
+                continue;
+            } else if (slack == 0) {
                 continue;
             } else if (target != null && trends.get(first).key.equals(target.predecessor())) {
                 double pairWidth = trends.get(first).getWidth(target.slack())

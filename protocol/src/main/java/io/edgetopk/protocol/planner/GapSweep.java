@@ -22,7 +22,8 @@ final class GapSweep {
     private Projection latest;
     private int horizonTicks;
 
-    GapSweep(Forecast forecast) {
+    /** See {@link RankGap#laterUnwatchedRatio} for {@code releaseTicks}. */
+ GapSweep(Forecast forecast, int releaseTicks) {
         this.forecast = forecast;
         k = forecast.getRanking().size();
         for (Trend trend : forecast.getTrends()) {
@@ -39,6 +40,11 @@ final class GapSweep {
         if (forecast.getFirstTick() == 0) {
             addApproaches(first, /* isNext= */ true);
         }
+        addUnwatchedRatios(0);
+        double[] ratios = forecast.computeUnwatchedRatios(releaseTicks);
+        for (int index = 0; index < ratios.length; index++) {
+            gaps.get(index).laterUnwatchedRatio = ratios[index];
+        }
         extendTo(1);
     }
 
@@ -50,6 +56,7 @@ final class GapSweep {
                 Projection next = forecast.project(ticks);
                 addApproaches(next, ticks == 1);
                 addTieDensities(next, ticks - horizonTicks);
+ addUnwatchedRatios(ticks);
                 latest = next;
                 horizonTicks = ticks;
             }
@@ -57,12 +64,19 @@ final class GapSweep {
         return gaps;
     }
 
+    private void addUnwatchedRatios(int ticks) {
+        double[] ratios = forecast.computeUnwatchedRatios(ticks);
+        for (int index = 0; index < ratios.length; index++) {
+            gaps.get(index).unwatchedRatio = Math.max(gaps.get(index).unwatchedRatio, ratios[index]);
+        }
+    }
+
     private void addApproaches(Projection projection, boolean isNext) {
         if (k == 0) {
             return;
         }
         int kth = projection.findIndexByBandLower(k);
-        double threshold = Math.max(projection.getBandLower(kth), Double.MIN_NORMAL);
+        
         int lowest = order[0];
         for (int position = 0; position < order.length; position++) {
             int index = order[position];
@@ -72,8 +86,6 @@ final class GapSweep {
                 gap.above = Side.extend(gap.above, createApproach(projection, other, index, other), isNext);
             }
             lowest = projection.getBandLower(index) < projection.getBandLower(lowest) ? index : lowest;
-            gap.unwatchedRatio = Math.max(
-                    gap.unwatchedRatio, (projection.getBandUpper(index) + gap.trend.unwatchedSlack) / threshold);
         }
         int highest = order[order.length - 1];
         for (int position = order.length - 2; position >= 0; position--) {

@@ -27,7 +27,7 @@ final class LevelChooser {
     private static final double REPLAN_DEVIATIONS = 1.5;
 
     /** What an early plan costs, relative to one that is due. */
-    private static final double EARLY_PLAN_SHARE = 0.6;
+    private static final double EARLY_PLAN_SHARE = 0.45;
 
     /** The rules of a typical plan. */
     private static final double RULE_BITS = 250;

@@ -33,7 +33,10 @@ final class SlackAllocator {
 
     private static final double UNWATCH_RATIO = 0.8;
 
-    /** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
+    /** A key is released only if it stays below that for this many ticks. */
+ private static final int RELEASE_TICKS = 18;
+
+/** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
     private static final double MAX_SPECULATIVE_KEYS = 40;
 
     private static final double MAX_SPECULATIVE_KEYS_PER_RANK = 0.25;
@@ -88,7 +91,7 @@ final class SlackAllocator {
 
     /** Returns the cheapest allocation. A forecast reaches no further ahead than the counts are old. */
     Allocation allocate(Constraints constraints, double ageTicks) {
-        List<GapSweep> sweeps = forecasts.stream().map(GapSweep::new).toList();
+        List<GapSweep> sweeps = forecasts.stream().map(forecast -> new GapSweep(forecast, (int) Math.min(RELEASE_TICKS, ageTicks))).toList();
         Allocation best = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[0]);
         for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
             Allocation candidate = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[index]);
@@ -136,7 +139,7 @@ final class SlackAllocator {
                     neededKeys.add(trend.key);
                 }
                 if (requiredKeys.contains(trend.key)
-                        || (needsRule && gap.unwatchedRatio > (watched ? UNWATCH_RATIO : WATCH_RATIO))) {
+                        || (needsRule && isNearRanking(gap, watched))) {
                     gapsByTrend
                             .computeIfAbsent(trend, unused -> new ArrayList<>())
                             .add(gap);
@@ -184,6 +187,12 @@ final class SlackAllocator {
         }
         return new Allocation(
                 watchList, remainingCapacity < 0, horizonTicks, untrackedKeysPerSite, reportBits, overheadBits);
+    }
+
+    private static boolean isNearRanking(RankGap gap, boolean isWatched) {
+        return isWatched
+                ? Math.max(gap.unwatchedRatio, gap.laterUnwatchedRatio) > UNWATCH_RATIO
+                : gap.unwatchedRatio > WATCH_RATIO;
     }
 
     private int getMaxLevel(Trend trend, Constraints constraints) {
