@@ -7,7 +7,7 @@ import java.util.Map;
 /** Rough costs in wire bits for an average site, with which the planner compares its options (journal/quantized-counts.md). */
 final class CostModel {
     /** A level that changes takes 7 bits, and often changes back. */
-    static final double LEVEL_CHANGE_BITS = 12;
+    static final double LEVEL_CHANGE_BITS = 10;
 
     static final double ASSIGNMENT_BITS = 16;
 
@@ -15,7 +15,7 @@ final class CostModel {
     static final double NAME_BITS_PER_BYTE = 4;
 
     /** A datagram takes 400 bits with its retransmissions. The rest is a charge on the number of messages. */
-    private static final double MESSAGE_BITS = 700;
+    private static final double MESSAGE_BITS = 550;
     /** A ranking bears that cost divided by the number of rankings to this power, because they need their plans at different times. */
     private static final double MESSAGE_SHARING_EXPONENT = 0.25;
 
@@ -23,7 +23,7 @@ final class CostModel {
     private static final double PLAN_HEADER_BITS = 40;
 
     /** A round takes 1,500 bits. The rest is a charge on its delay. */
-    private static final double ROUND_BITS = 15_000;
+    private static final double ROUND_BITS = 10_000;
 
     /** The charge on the leader's work for a plan. It grows with the square of the certificates, up to this many. */
     private static final double MAX_LEADER_BITS = 1600;
@@ -43,9 +43,9 @@ final class CostModel {
     private static final double DRIFT_VARIANCE = 6;
 
     /** What a rounded count takes beyond its entropy, because rounding disturbs the slope, with a charge for decoding it in every tick. */
- private static final double ROUNDED_EXTRA_BITS = 0.4;
+    private static final double ROUNDED_EXTRA_BITS = 0.4;
 
-/** What a rare event takes beyond the logarithm of its mean interval. */
+    /** What a rare event takes beyond the logarithm of its mean interval. */
     private static final double RARE_EVENT_EXTRA_BITS = 2.3;
 
     /** A step level saves nothing unless it rounds the count of an average site by this much. */

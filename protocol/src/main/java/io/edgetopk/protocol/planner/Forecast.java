@@ -1,10 +1,10 @@
 package io.edgetopk.protocol.planner;
 
-import java.util.Arrays;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.planner.Targets.Target;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,9 +17,9 @@ final class Forecast {
     static final double BAND_DEVIATIONS = 2;
 
     /** The same for the decision to watch a key, without the measured scale. */
- private static final double WATCH_DEVIATIONS = 2;
+    private static final double WATCH_DEVIATIONS = 2;
 
-/** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
+    /** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
     private static final double LOGISTIC_SLOPE = 1.8;
 
     /** Beyond this many deviations, the probability is taken as 0. */
@@ -36,6 +36,9 @@ final class Forecast {
      * because the sites make a key exact by themselves if it rises fast.
      */
     private static final double UNWATCHED_DEVIATIONS = 1.5;
+
+    /** Most jumps end near rank k: their number in a gap grows with this power of its rank. */
+    private static final double JUMP_RANK_EXPONENT = 2;
 
     private final List<Trend> trends;
 
@@ -127,7 +130,12 @@ final class Forecast {
 
     /** Returns the probability density that a jump ends at the key with {@code index} in a tick. */
     double getJumpDensity(int index) {
-        return index < k ? errors.getJumpsPerRank() / ForecastErrors.getSpacing(trends, index) : 0;
+        return index < k
+                ? errors.getJumpsPerRank()
+                        * (JUMP_RANK_EXPONENT + 1)
+                        * Math.pow((index + 1.0) / k, JUMP_RANK_EXPONENT)
+                        / ForecastErrors.getSpacing(trends, index)
+                : 0;
     }
 
     double getLostWidth(Trend trend) {
@@ -190,7 +198,8 @@ final class Forecast {
             double slack = getSlack(first, watchList.get(trends.get(first).key), hasExpiry) + secondSlack;
             if (target == null && secondSlack + trends.get(second).untracked > 0) {
                 double margin = UNWATCHED_DEVIATIONS
-                        * (trends.get(first).getUncertainty(1, 0, 0) + trends.get(second).getUncertainty(1, 0, 0));
+                        * (trends.get(first).getUncertainty(1, 0, 0)
+                                + trends.get(second).getUncertainty(1, 0, 0));
                 pairCount += next.getLead(first, second) - margin < slack ? 1 : 0;
                 continue;
             } else if (slack == 0) {

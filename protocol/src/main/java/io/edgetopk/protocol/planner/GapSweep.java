@@ -23,7 +23,7 @@ final class GapSweep {
     private int horizonTicks;
 
     /** See {@link RankGap#laterUnwatchedRatio} for {@code releaseTicks}. */
- GapSweep(Forecast forecast, int releaseTicks) {
+    GapSweep(Forecast forecast, int releaseTicks) {
         this.forecast = forecast;
         k = forecast.getRanking().size();
         for (Trend trend : forecast.getTrends()) {
@@ -56,7 +56,7 @@ final class GapSweep {
                 Projection next = forecast.project(ticks);
                 addApproaches(next, ticks == 1);
                 addTieDensities(next, ticks - horizonTicks);
- addUnwatchedRatios(ticks);
+                addUnwatchedRatios(ticks);
                 latest = next;
                 horizonTicks = ticks;
             }
@@ -76,7 +76,7 @@ final class GapSweep {
             return;
         }
         int kth = projection.findIndexByBandLower(k);
-        
+
         int lowest = order[0];
         for (int position = 0; position < order.length; position++) {
             int index = order[position];

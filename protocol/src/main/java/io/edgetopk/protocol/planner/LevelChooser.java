@@ -32,8 +32,8 @@ final class LevelChooser {
     /** The rules of a typical plan. */
     private static final double RULE_BITS = 250;
 
-    /** A jump fails a proof if it ends within this many widths of a key's slack: two for its own, and one for that of the jumping key. */
-    private static final double JUMP_WIDTHS = 3;
+    /** A jump fails a proof if it ends within a key's slack, which is two widths. About half of them are foreseen. */
+    private static final double JUMP_WIDTHS = 1;
 
     /**
      * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many

@@ -64,8 +64,8 @@ final class RankGap {
     /** The most that the key's upper bound would be without watching it, relative to the k-th count. */
     double unwatchedRatio;
 
-/** The same at a fixed later tick, so that a short horizon releases no key that the next long one would watch again. */
- double laterUnwatchedRatio;
+    /** The same at a fixed later tick, so that a short horizon releases no key that the next long one would watch again. */
+    double laterUnwatchedRatio;
 
     RankGap(Trend trend, boolean isRanked, double lostWidth, double jumpDensity) {
         this.jumpDensity = jumpDensity;

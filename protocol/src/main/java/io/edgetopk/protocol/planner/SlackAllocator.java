@@ -34,9 +34,9 @@ final class SlackAllocator {
     private static final double UNWATCH_RATIO = 0.8;
 
     /** A key is released only if it stays below that for this many ticks. */
- private static final int RELEASE_TICKS = 18;
+    private static final int RELEASE_TICKS = 18;
 
-/** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
+    /** A plan names about this many keys a site, and a quarter of k, before the proof needs them. More would delay it. */
     private static final double MAX_SPECULATIVE_KEYS = 40;
 
     private static final double MAX_SPECULATIVE_KEYS_PER_RANK = 0.25;
@@ -91,7 +91,9 @@ final class SlackAllocator {
 
     /** Returns the cheapest allocation. A forecast reaches no further ahead than the counts are old. */
     Allocation allocate(Constraints constraints, double ageTicks) {
-        List<GapSweep> sweeps = forecasts.stream().map(forecast -> new GapSweep(forecast, (int) Math.min(RELEASE_TICKS, ageTicks))).toList();
+        List<GapSweep> sweeps = forecasts.stream()
+                .map(forecast -> new GapSweep(forecast, (int) Math.min(RELEASE_TICKS, ageTicks)))
+                .toList();
         Allocation best = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[0]);
         for (int index = 1; index < HORIZON_TICKS.length && HORIZON_TICKS[index] <= ageTicks; index++) {
             Allocation candidate = allocateForHorizon(sweeps, constraints, HORIZON_TICKS[index]);
@@ -138,8 +140,7 @@ final class SlackAllocator {
                         || (watched && needsRule && forecasts.get(forecastIndex).wouldReachRanking(trend))) {
                     neededKeys.add(trend.key);
                 }
-                if (requiredKeys.contains(trend.key)
-                        || (needsRule && isNearRanking(gap, watched))) {
+                if (requiredKeys.contains(trend.key) || (needsRule && isNearRanking(gap, watched))) {
                     gapsByTrend
                             .computeIfAbsent(trend, unused -> new ArrayList<>())
                             .add(gap);
