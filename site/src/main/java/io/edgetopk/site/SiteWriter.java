@@ -21,6 +21,7 @@ final class SiteWriter {
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
     private long nextRetentionMs;
+    private boolean hasAppendedStep;
     private volatile StoreStatistics statistics;
     private volatile boolean isStopping;
 
@@ -61,7 +62,7 @@ final class SiteWriter {
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
-            if (committer.canAppend() && queue.appendGroup(store, driver::getEventTimeMs)) {
+            if (committer.canAppend() && appendGroup()) {
                 committer.commitGroup();
             }
             boolean hasCapacity = store.hasCapacity();
@@ -74,6 +75,9 @@ final class SiteWriter {
             } else if (queue.isEmpty() || !committer.canAppend()) {
                 long nowMs = getNowMs();
                 long deadlineMs = Math.min(driver.getNextDeadlineMs(nowMs), committer.getNextDeadlineMs());
+                if (store.isBackfilling() && committer.canAppend()) {
+                    deadlineMs = Math.min(deadlineMs, nowMs + (hasAppendedStep ? 0 : CAPACITY_POLL_INTERVAL_MS));
+                }
                 wakeup.awaitSignal(Math.min(nextMaintenanceMs, deadlineMs) - nowMs);
             }
         }
@@ -88,6 +92,13 @@ final class SiteWriter {
     /** Returns the store's statistics, at most a second old. */
     StoreStatistics getStatistics() {
         return statistics;
+    }
+
+    /** Returns true if the group needs a commit. No two steps of a backfill follow each other while a batch waits. */
+    private boolean appendGroup() {
+        boolean isBatchNext = hasAppendedStep && !queue.isEmpty();
+        hasAppendedStep = !isBatchNext && queue.isAccepting() && store.appendBackfillStep(() -> {});
+        return hasAppendedStep || queue.appendGroup(store, driver::getEventTimeMs);
     }
 
     private void requestConfirmation(Runnable listener) {

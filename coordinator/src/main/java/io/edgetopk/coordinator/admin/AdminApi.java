@@ -29,10 +29,12 @@ import io.edgetopk.transport.tls.NodeIdentity;
 import io.edgetopk.transport.tls.NodeRole;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -148,13 +150,13 @@ public final class AdminApi {
                         "defined ranking " + name)
                 // The first barrier makes this replica apply the command, if another one has committed it.
                 // After the second, every read includes the reports with which the sites adopted the ranking.
-                .thenCompose(response -> awaitBarrierAfterCommand(replica::awaitBarrier)
+                .thenCompose(committed -> awaitBarrierAfterCommand(replica::awaitBarrier)
                         .thenCompose(ignored -> awaitAdoption(name, onAdopted))
                         .thenCompose(ignored -> awaitBarrierAfterCommand(replica::awaitBarrier))
                         .thenApply(ignored -> hasNoSite(name, requested)
                                 ? createResponse("defined ranking " + name + ", but no site has the labels "
                                         + requested.siteLabels() + " yet")
-                                : response));
+                                : createResponse("defined ranking " + name + describeBackfill(name))));
     }
 
     /** The state machine resolves the omitted settings, so a concurrent change is kept. */
@@ -170,6 +172,14 @@ public final class AdminApi {
     /** The command is committed, so an election or one slow commit must not make its outcome unknown. */
     public static CompletableFuture<?> awaitBarrierAfterCommand(Supplier<CompletableFuture<Long>> barrier) {
         return HttpFailures.mapUnavailable(Futures.retryOnFailure(barrier, BARRIER_TIMEOUT_MS), 504, "outcome_unknown");
+    }
+
+    private String describeBackfill(String name) {
+        return Optional.ofNullable(appliedState.get().rankings().get(name))
+                .map(ranking -> ranking.view().backfill())
+                .map(backfill -> ", which counts the retained records from "
+                        + Instant.ofEpochMilli(backfill.countedFromMs()).truncatedTo(ChronoUnit.SECONDS) + " on")
+                .orElse("");
     }
 
     private boolean hasNoSite(String name, RankingDefinition definition) {

@@ -61,6 +61,9 @@ record Hour(NavigableMap<Long, TopK> answers, HourSites sites) {
                 answer.scope(),
                 answer.total(),
                 answer.createdAt(),
-                null);
+                null,
+                null,
+                null,
+                answer.countedFrom());
     }
 }

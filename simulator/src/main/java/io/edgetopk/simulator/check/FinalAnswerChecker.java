@@ -44,6 +44,7 @@ public final class FinalAnswerChecker {
             throw new PromiseViolation("final: " + id + " has a second answer: " + proof + " after " + seen);
         } else if (seen == null) {
             checkCounts(id, proof, definition);
+            checkBackfill(id, proof, definition);
             if (proof.isComplete()) {
                 expectedLogs.keySet().forEach(siteId -> checkCoverage(id, proof, definition, siteId, areClocksRight));
             }
@@ -89,6 +90,20 @@ public final class FinalAnswerChecker {
                 || !answer.ranking().equals(expected)) {
             throw new PromiseViolation("final: " + id + " has total=" + answer.total() + ", expected " + total
                     + ", over " + answer.sites() + ", with " + answer.ranking() + ", expected " + expected);
+        }
+    }
+
+    private void checkBackfill(AnswerId id, PeriodProof proof, RankingDefinition definition) {
+        long fromMs = Math.max(proof.countedFromMs(), proof.window().startMs());
+        for (Answer.Site site : proof.answer().sites()) {
+            ExpectedLog log = ExpectedLog.find(expectedLogs, site.id());
+            if (proof.countedFromMs() < proof.createdAtMs()
+                    && log.labels.wasAlwaysSelected(definition)
+                    && (site.mergedInto() == null || site.generation() == 1)) {
+                log.findUnfilledEvent(site, fromMs, proof.window().getEndMs()).ifPresent(event -> {
+                    throw new PromiseViolation("final: " + id + " omits " + event + " outside the gap of " + site);
+                });
+            }
         }
     }
 

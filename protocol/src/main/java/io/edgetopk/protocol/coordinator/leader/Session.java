@@ -242,7 +242,8 @@ final class Session {
                 eventCounts.put(channel.rankingId, channel.eventCounts);
             }
         });
-        return new SiteStatus(change.clockOffsetMs(), change.laggingSenders(), eventCounts, null);
+        return new SiteStatus(
+                change.clockOffsetMs(), change.laggingSenders(), eventCounts, change.retainedBytes(), null);
     }
 
     /** Returns true if {@code report} has a ranking that was deleted too long ago to decode it, as after a pause of the site. */
