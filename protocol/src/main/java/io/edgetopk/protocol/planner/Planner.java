@@ -237,8 +237,8 @@ public final class Planner {
     }
 
     /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */
-    public void recordProof(long nowMs) {
-        borderPolicy.recordProof(nowMs);
+    public void recordProof() {
+        borderPolicy.recordProof();
     }
 
     private static double estimateUnprovedPairs(List<Forecast> forecasts, Map<Key, Target> watchList) {
@@ -300,7 +300,7 @@ public final class Planner {
     private void releaseCutIfStalled(PlannerInput input, boolean isStalled) {
         if (isStalled && targets.limits().holdCut() && !input.reachableResult().isProved()) {
             borderPolicy.recordStall(input);
-            targets = new Targets(targets.limits().withoutHeldCut(), targets.watchList(), targets.dormantRules());
+            targets = new Targets(targets.limits().withHeldCut(false), targets.watchList(), targets.dormantRules());
         }
     }
 
