@@ -3,6 +3,7 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +27,7 @@ public final class CertificateCodec {
         writer.writeUnsigned(certificate.progressPerTick());
         writer.writeUnsigned(certificate.planEpoch());
         PlanCodec.writeLimits(writer, certificate.limits());
-        DiffLayout.writeBacklog(writer, certificate.backlog(), Certificate.EMPTY);
+        DiffLayout.writeBacklog(writer, certificate.backlog(), Certificate.EMPTY, List.of());
         writer.writeUnsigned(certificate.nextHandle());
         certificate.getEntryList().writeRows(writer);
     }
@@ -46,7 +47,7 @@ public final class CertificateCodec {
                 expiredShare,
                 reader.readUnsigned(),
                 PlanCodec.readLimits(reader),
-                DiffLayout.readBacklog(reader, Certificate.EMPTY),
+                DiffLayout.readBacklog(reader, Certificate.EMPTY, List.of()),
                 reader.readInt("nextHandle"),
                 EntryList.readRows(reader, keys, pool),
                 digest);

@@ -9,11 +9,11 @@ import io.edgetopk.protocol.certificate.CoverageCodec.NewEvents;
 import io.edgetopk.protocol.certificate.DiffCodec.Step;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
-import io.edgetopk.protocol.codec.KeyListCodec;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -121,11 +121,11 @@ final class DiffLayout {
         Certificate draft = editor.getDraft();
         EntryList entries = draft.getEntryList();
         boolean changesKeys = !isQuiet && reader.readBoolean();
-        Backlog backlog = changesKeys ? readBacklog(reader, base) : Backlog.NONE;
         BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet(0);
         List<Integer> evicted =
                 removed.isEmpty() ? List.of() : removed.stream().boxed().toList();
         List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
+        Backlog backlog = changesKeys ? readBacklog(reader, base, added) : Backlog.NONE;
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
         if (changesKeys && reader.readBoolean()) {
@@ -167,9 +167,9 @@ final class DiffLayout {
         CertificateDiff diff = step.diff();
         writer.writeBoolean(diff.changesKeys());
         if (diff.changesKeys()) {
-            writeBacklog(writer, diff.backlog(), step.base());
             writeIndexes(writer, diff.evictedIndexes(), step.draft().entries().size());
             writeAddedKeys(writer, diff.addedKeys(), step.draft());
+            writeBacklog(writer, diff.backlog(), step.base(), diff.addedKeys());
             writeDormantKeys(writer, diff, step.draft());
             diff.addedKeys().forEach(added -> keys.add(added.key()));
         }
@@ -193,33 +193,50 @@ final class DiffLayout {
         }
     }
 
-    /** A tie key that equals that of {@code base} takes one bit. */
-    static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base) {
+    /** A tie key that equals that of {@code base} takes one bit, and one of its keys or of {@code addedKeys} an index. */
+    static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base, List<AddedKey> addedKeys) {
         writer.writeUnsigned(backlog.raisedBorder());
         writer.writeUnsigned(backlog.dormantExcess());
         if (backlog.raisedBorder() > 0) {
-            Key tieKey = backlog.tieKey();
-            boolean sameTieKey = Objects.equals(tieKey, base.backlog().tieKey());
+            boolean sameTieKey = Objects.equals(backlog.tieKey(), base.backlog().tieKey());
             writer.writeBoolean(sameTieKey);
             if (!sameTieKey) {
-                KeyListCodec.writeKeys(writer, tieKey == null ? List.of() : List.of(tieKey), base.getKeys());
+                writer.writeNullable(backlog.tieKey(), tieKey -> {
+                    int index = listKnownKeys(base, addedKeys).indexOf(tieKey);
+                    writer.writeUnsigned(index + 1L);
+                    if (index < 0) {
+                        writer.writeKey(tieKey);
+                    }
+                });
             }
             writer.writeBoolean(backlog.growing());
         }
     }
 
-    static Backlog readBacklog(BitReader reader, Certificate base) {
+    static Backlog readBacklog(BitReader reader, Certificate base, List<AddedKey> addedKeys) {
         long raisedBorder = reader.readUnsigned();
         long dormantExcess = reader.readUnsigned();
         if (raisedBorder == 0) {
             return new Backlog(raisedBorder, null, dormantExcess, false);
         }
-        Key tieKey = reader.readBoolean()
-                ? base.backlog().tieKey()
-                : KeyListCodec.readKeys(reader, base.getKeys()).stream()
-                        .findFirst()
-                        .orElse(null);
+        Key tieKey = base.backlog().tieKey();
+        if (!reader.readBoolean()) {
+            tieKey = reader.readBoolean() ? readTieKey(reader, listKnownKeys(base, addedKeys)) : null;
+        }
         return new Backlog(raisedBorder, tieKey, dormantExcess, reader.readBoolean());
+    }
+
+    private static Key readTieKey(BitReader reader, List<Key> knownKeys) {
+        int number = reader.readInt("tie key's number", 0, knownKeys.size());
+        return number == 0 ? reader.readName() : knownKeys.get(number - 1);
+    }
+
+    /** Returns the newest key first, since a tie key is the last that the site has sent. */
+    private static List<Key> listKnownKeys(Certificate base, List<AddedKey> addedKeys) {
+        List<Key> keys = new ArrayList<>(base.getKeys());
+        addedKeys.forEach(added -> keys.add(added.key()));
+        Collections.reverse(keys);
+        return keys;
     }
 
     private static void writeAddedKeys(BitWriter writer, List<AddedKey> addedKeys, Certificate draft) {
