@@ -28,6 +28,9 @@ final class DiffLayout {
     /** The first added key is expected to exceed the border by about this power of two less. */
     private static final int BORDER_EXCESS_BITS = 6;
 
+    /** The same for a raised border. */
+    private static final int RAISED_BORDER_BITS = 3;
+
     /** Indexes cluster among the largest keys, so the typical gap is the mean divided by this. */
     private static final long GAP_CLUSTERING = 3;
 
@@ -125,7 +128,7 @@ final class DiffLayout {
         List<Integer> evicted =
                 removed.isEmpty() ? List.of() : removed.stream().boxed().toList();
         List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
-        Backlog backlog = changesKeys ? readBacklog(reader, base, added) : Backlog.NONE;
+        Backlog backlog = changesKeys ? readBacklog(reader, draft, added) : Backlog.NONE;
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
         if (changesKeys && reader.readBoolean()) {
@@ -169,7 +172,7 @@ final class DiffLayout {
         if (diff.changesKeys()) {
             writeIndexes(writer, diff.evictedIndexes(), step.draft().entries().size());
             writeAddedKeys(writer, diff.addedKeys(), step.draft());
-            writeBacklog(writer, diff.backlog(), step.base(), diff.addedKeys());
+            writeBacklog(writer, diff.backlog(), step.draft(), diff.addedKeys());
             writeDormantKeys(writer, diff, step.draft());
             diff.addedKeys().forEach(added -> keys.add(added.key()));
         }
@@ -195,9 +198,11 @@ final class DiffLayout {
 
     /** A tie key that equals that of {@code base} takes one bit, and one of its keys or of {@code addedKeys} an index. */
     static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base, List<AddedKey> addedKeys) {
-        writer.writeUnsigned(backlog.raisedBorder());
         writer.writeUnsigned(backlog.dormantExcess());
+        writer.writeBoolean(backlog.raisedBorder() > 0);
         if (backlog.raisedBorder() > 0) {
+            long border = base.getPlannedBorder();
+            writer.writeSigned(backlog.raisedBorder() - border, DiffCodec.getOrder(border >> RAISED_BORDER_BITS));
             boolean sameTieKey = Objects.equals(backlog.tieKey(), base.backlog().tieKey());
             writer.writeBoolean(sameTieKey);
             if (!sameTieKey) {
@@ -214,11 +219,16 @@ final class DiffLayout {
     }
 
     static Backlog readBacklog(BitReader reader, Certificate base, List<AddedKey> addedKeys) {
-        long raisedBorder = reader.readUnsigned();
         long dormantExcess = reader.readUnsigned();
-        if (raisedBorder == 0) {
-            return new Backlog(raisedBorder, null, dormantExcess, false);
+        if (!reader.readBoolean()) {
+            return new Backlog(0, null, dormantExcess, false);
         }
+        long border = base.getPlannedBorder();
+        long raisedBorder = checkRange(
+                "raisedBorder",
+                border + reader.readSigned(DiffCodec.getOrder(border >> RAISED_BORDER_BITS)),
+                1,
+                Coverage.MAX_PROGRESS);
         Key tieKey = base.backlog().tieKey();
         if (!reader.readBoolean()) {
             tieKey = reader.readBoolean() ? readTieKey(reader, listKnownKeys(base, addedKeys)) : null;
