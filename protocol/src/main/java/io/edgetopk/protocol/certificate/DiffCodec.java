@@ -58,15 +58,14 @@ public final class DiffCodec {
         }
         writer.writeBits(digest, getMinCheckWidth(layouts) + writer.getPaddingWidth());
         RangeCoder.Encoder encoder = new RangeCoder.Encoder();
-        DueCountCoder dueCounts = new DueCountCoder();
-        for (int index : dueCounts.startReport(layouts)) {
+        long[] accountedBits = {0};
+        new DueCountCoder().codeReport(encoder, layouts, index -> {
             DiffLayout layout = layouts.get(index);
-            long start = Math.round(encoder.getBitCount());
-            dueCounts.codeCounts(encoder, index);
+            long bitCount = Math.round(encoder.getBitCount());
             Cause cause = layout.draft.expiredShare() > 0 ? Cause.EXPIRY : Cause.EXACT_COUNT;
-            accounts.apply(index)
-                    .addBits(cause, Math.round(encoder.getBitCount()) - start, layout.counts.getDueCount());
-        }
+            accounts.apply(index).addBits(cause, bitCount - accountedBits[0], layout.counts.getDueCount());
+            accountedBits[0] = bitCount;
+        });
         writer.writeTrailingBytes(encoder.finish());
         return new Payload(writer.toByteArray(), keys);
     }

@@ -59,10 +59,8 @@ public final class DiffDecoder {
         long checkBits = reader.readBits(checkWidth);
         RangeCoder decoder = new RangeCoder.Decoder(reader.readTrailingBytes());
         CertificateUpdate[] updates = new CertificateUpdate[layouts.size()];
-        for (int index : dueCounts.startReport(layouts)) {
-            dueCounts.codeCounts(decoder, index);
-            updates[index] = layouts.get(index).applyTo(editors.get(index));
-        }
+        dueCounts.codeReport(
+                decoder, layouts, index -> updates[index] = layouts.get(index).applyTo(editors.get(index)));
         int digest = 0;
         for (CertificateUpdate update : updates) {
             digest = DiffCodec.addToDigest(digest, update.certificate());

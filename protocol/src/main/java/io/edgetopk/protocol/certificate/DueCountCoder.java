@@ -1,12 +1,11 @@
 package io.edgetopk.protocol.certificate;
 
 import io.edgetopk.protocol.codec.Distributions;
+import io.edgetopk.protocol.codec.FrequencyTable;
 import io.edgetopk.protocol.codec.RangeCoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /** The arithmetic code of the due counts of a report. It serves both directions, and one report after another. */
 final class DueCountCoder {
@@ -16,124 +15,110 @@ final class DueCountCoder {
     /** Traffic that is this much noisier than Poisson's takes the normal code, whose scale adapts. */
     private static final double MAX_POISSON_SCALE = 1.5;
 
-    /** The diffs of the report. Those that cover the same events form a group. */
-    private List<DiffLayout> layouts = List.of();
+    /** Whether a diff's counts follow the shared increments. They do not if another key field has the same keys and total. */
+    private static final FrequencyTable FOLLOWS_INCREMENTS = new FrequencyTable(2, symbol -> symbol == 1 ? 31 : 1);
 
-    /** The group of each diff, and the first and last diff of each group. */
-    private final IntArrayList groupIndexes = new IntArrayList();
+    private final SharedIncrements shared = new SharedIncrements();
 
-    private final IntArrayList firstDiffIndexes = new IntArrayList();
-    private final IntArrayList lastDiffIndexes = new IntArrayList();
+    /** Codes the due counts of a report's diffs, and passes the index of each to {@code onCoded}. A decoder sets the counts. */
+    void codeReport(RangeCoder coder, List<DiffLayout> layouts, IntConsumer onCoded) {
+        IntArrayList order = computeOrder(layouts);
+        shared.clear();
+        for (int position = 0; position < order.size(); position++) {
+            DiffLayout layout = layouts.get(order.getInt(position));
+            DiffLayout next = position + 1 < order.size() ? layouts.get(order.getInt(position + 1)) : null;
+            if (next != null && SharedIncrements.coversSimilarEvents(layout, next)) {
+                codeCounts(coder, layout, /* statesIncrements= */ layout.draft.expiredShare() == 0);
+                shared.scale((double) next.getNewEvents().weight()
+                        / layout.getNewEvents().weight());
+            } else {
+                codeCounts(coder, layout, /* statesIncrements= */ false);
+                shared.clear();
+            }
+            onCoded.accept(order.getInt(position));
+        }
+    }
 
-    /** By group. Later reports reuse the instances. */
-    private final List<SharedIncrements> groups = new ArrayList<>();
-
-    /** For the diff that is being coded: the number of each count's increment. */
-    private int[] incrementNumbers = IntArrays.EMPTY_ARRAY;
-
-    /** Returns the indexes of the diffs in the order of coding. Those in which nothing expires come first, because they state the increments. */
-    int[] startReport(List<DiffLayout> newLayouts) {
-        layouts = newLayouts;
-        groupIndexes.clear();
-        firstDiffIndexes.clear();
-        lastDiffIndexes.clear();
+    /** Among adjacent diffs that add the same weight, those in which nothing expires come first, because they state the increments. */
+    private static IntArrayList computeOrder(List<DiffLayout> layouts) {
         IntArrayList order = new IntArrayList(layouts.size());
         IntArrayList expiring = new IntArrayList();
         for (int index = 0; index < layouts.size(); index++) {
-            groupIndexes.add(findOrAddGroup(index));
-            (layouts.get(index).draft.expiredShare() > 0 ? expiring : order).add(index);
+            DiffLayout layout = layouts.get(index);
+            (layout.draft.expiredShare() > 0 ? expiring : order).add(index);
+            if (index + 1 == layouts.size()
+                    || layouts.get(index + 1).getNewEvents().weight()
+                            != layout.getNewEvents().weight()) {
+                order.addAll(expiring);
+                expiring.clear();
+            }
         }
-        order.addAll(expiring);
-        order.forEach((int index) -> lastDiffIndexes.set(groupIndexes.getInt(index), index));
-        return order.toIntArray();
+        return order;
     }
 
-    /** Codes the due counts of the diff at {@code diffIndex}, after those of the earlier diffs. A decoder sets them. */
-    void codeCounts(RangeCoder coder, int diffIndex) {
-        DiffLayout layout = layouts.get(diffIndex);
+    private void codeCounts(RangeCoder coder, DiffLayout layout, boolean statesIncrements) {
         ExactCounts counts = layout.counts;
-        int groupIndex = groupIndexes.getInt(diffIndex);
-        SharedIncrements shared = groups.get(groupIndex);
-        boolean usesIncrements = chooseIncrements(coder, layout, shared);
-        boolean sharesIncrements = diffIndex != lastDiffIndexes.getInt(groupIndex) && layout.draft.expiredShare() == 0;
+        if (!shared.isEmpty() && counts.getDueCount() > 0) {
+            boolean follows = coder instanceof RangeCoder.Encoder && followsIncrements(layout);
+            if (coder.codeSymbol(FOLLOWS_INCREMENTS, follows ? 1 : 0) == 0) {
+                shared.clear();
+            }
+        }
+        boolean hasIncrements = !shared.isEmpty();
         ScaleFactor scaleFactor = new ScaleFactor();
         Entry entry = layout.draft.createEntryView();
         for (int position = 0; position < counts.size(); position++) {
             if (!counts.isDue(position)) {
                 continue;
             }
-            int number = incrementNumbers[position];
-            long count = codeCount(
-                    coder,
-                    layout,
-                    entry.moveTo(counts.getIndex(position)),
-                    usesIncrements && number != SharedIncrements.NONE ? shared : null,
-                    number,
-                    scaleFactor,
-                    counts.getCount(position));
+            boolean showsIncrement = isAnchoredAtBase(layout, entry.moveTo(counts.getIndex(position)));
+            int number = hasIncrements && showsIncrement ? shared.find(entry.key()) : SharedIncrements.NONE;
+            long roundingError = layout.draft.getRoundingError(entry);
+            long count = codeCount(coder, layout, entry, roundingError, number, scaleFactor, counts.getCount(position));
             counts.setCount(position, count);
-            if (sharesIncrements && number == SharedIncrements.NONE && isAnchoredAtBase(layout, entry)) {
-                shared.add(
-                        entry.key(),
+            if (statesIncrements && showsIncrement) {
+                shared.addObservation(
+                        number,
+                        entry,
                         count - entry.anchorCount(),
-                        layout.draft.getRoundingError(entry) + entry.getAnchorError());
+                        Estimator.getRoundingVariance(roundingError)
+                                + Estimator.getRoundingVariance(entry.getAnchorError()));
             }
         }
     }
 
-    private int findOrAddGroup(int diffIndex) {
-        for (int index = 0; index < firstDiffIndexes.size(); index++) {
-            if (SharedIncrements.coversSameEvents(
-                    layouts.get(firstDiffIndexes.getInt(index)), layouts.get(diffIndex))) {
-                return index;
-            }
-        }
-        if (groups.size() == firstDiffIndexes.size()) {
-            groups.add(new SharedIncrements());
-        }
-        groups.get(firstDiffIndexes.size()).clear();
-        firstDiffIndexes.add(diffIndex);
-        lastDiffIndexes.add(diffIndex);
-        return firstDiffIndexes.size() - 1;
-    }
-
-    /** Fills {@link #incrementNumbers}, and codes whether those increments predict the counts. */
-    private boolean chooseIncrements(RangeCoder coder, DiffLayout layout, SharedIncrements shared) {
+    /** Returns true if the increments predict at least half of their counts, within the errors of both. */
+    private boolean followsIncrements(DiffLayout layout) {
         ExactCounts counts = layout.counts;
-        incrementNumbers = IntArrays.grow(incrementNumbers, counts.size(), 0);
         Entry entry = layout.draft.createEntryView();
-        boolean hasIncrements = false;
-        double savedError = 0;
+        int balance = 0;
         for (int position = 0; position < counts.size(); position++) {
             entry.moveTo(counts.getIndex(position));
             int number = counts.isDue(position) && isAnchoredAtBase(layout, entry)
                     ? shared.find(entry.key())
                     : SharedIncrements.NONE;
-            incrementNumbers[position] = number;
             if (number != SharedIncrements.NONE) {
-                hasIncrements = true;
-                long count = counts.getCount(position);
-                savedError += (double) Math.abs(count - layout.draft.getEstimate(entry))
-                        - Math.abs(count - predictCount(layout.draft, entry, shared.getWeight(number)));
+                double variance = shared.getVariance(number) + Estimator.getExpiryVariance(entry, layout.draft);
+                double error = 2 * Math.sqrt(variance) + layout.draft.getRoundingError(entry) + entry.getAnchorError();
+                long residual = counts.getCount(position) - entry.anchorCount() - shared.getWeight(number);
+                balance += (double) Math.abs(residual) <= error ? 1 : -1;
             }
         }
-        // Another key field can have the same keys and the same total, but other counts.
-        return hasIncrements && coder.codeBits(savedError >= 0 ? 1 : 0, 1) == 1;
+        return balance >= 0;
     }
 
-    /** {@code shared} is null unless its increment {@code number} predicts the count. */
-    private static long codeCount(
+    /** {@code number} is that of the key's shared increment, or {@link SharedIncrements#NONE}. */
+    private long codeCount(
             RangeCoder coder,
             DiffLayout layout,
             Entry entry,
-            @Nullable SharedIncrements shared,
+            long roundingError,
             int number,
             ScaleFactor scaleFactor,
             long count) {
         Certificate draft = layout.draft;
-        long roundingError = draft.getRoundingError(entry);
         double growth = Estimator.getExpectedGrowth(entry, draft);
-        if (shared == null
+        if (number == SharedIncrements.NONE
                 && growth < Distributions.MAX_POISSON_MEAN
                 && roundingError == 0
                 && entry.getAnchorError() == 0
@@ -147,20 +132,32 @@ final class DueCountCoder {
             return code < FIRST_ESCAPE ? entry.anchorCount() + code : code - FIRST_ESCAPE;
         }
         CountGrid grid = CountGrid.of(draft, entry, roundingError);
-        double variance = Estimator.getExpiryVariance(entry, draft)
-                + Estimator.getRoundingVariance(entry.getAnchorError())
-                + (shared == null
-                        ? Estimator.getGrowthVariance(entry, growth)
-                        : Estimator.getRoundingVariance(shared.getError(number)));
-        double deviation = grid.getDeviationInSteps(variance);
-        long predictedSteps = shared == null
-                ? 0
-                : grid.toNearestSteps(predictCount(draft, entry, shared.getWeight(number)) - grid.estimate());
-        boolean isNoisy = shared == null || draft.expiredShare() > 0;
+        double growthVariance = Estimator.getGrowthVariance(entry, growth);
+        // The scale applies to the variance of the traffic, and not to that of the rounding.
+        double trafficVariance = Estimator.getExpiryVariance(entry, draft);
+        double roundingVariance = Estimator.getRoundingVariance(entry.getAnchorError());
+        long predictedSteps = 0;
+        if (number == SharedIncrements.NONE) {
+            trafficVariance += growthVariance;
+        } else {
+            long increment = shared.getWeight(number);
+            double variance = shared.getVariance(number);
+            if (variance > 0) {
+                // A coarse increment predicts worse than the slope does.
+                double slopePart =
+                        variance / (variance + growthVariance + (double) entry.dispersion() * entry.dispersion());
+                increment += Math.round(slopePart * (growth - increment));
+                roundingVariance += (1 - slopePart) * variance;
+            }
+            predictedSteps = grid.toNearestSteps(draft.clampCount(entry.anchorCount() + increment) - grid.estimate());
+        }
+        double scale = scaleFactor.getValue();
         long residual = Distributions.codeNormal(
-                coder, grid.toSteps(count) - predictedSteps, deviation * (isNoisy ? scaleFactor.getValue() : 1));
-        if (isNoisy) {
-            scaleFactor.addSample(residual, deviation);
+                coder,
+                grid.toSteps(count) - predictedSteps,
+                grid.getDeviationInSteps(roundingVariance + trafficVariance * scale * scale));
+        if (trafficVariance > roundingVariance) {
+            scaleFactor.addSample(residual, grid.getDeviationInSteps(roundingVariance + trafficVariance));
         }
         return grid.toCount(predictedSteps + residual);
     }
@@ -175,9 +172,5 @@ final class DueCountCoder {
 
     private static boolean isAnchoredAtBase(DiffLayout layout, Entry entry) {
         return entry.anchorProgress() == layout.base.coverage().progress();
-    }
-
-    private static long predictCount(Certificate draft, Entry entry, long increment) {
-        return draft.clampCount(entry.anchorCount() + increment);
     }
 }
