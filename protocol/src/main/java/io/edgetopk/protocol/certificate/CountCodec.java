@@ -65,6 +65,8 @@ final class CountCodec {
     private double getResidualScale(Entry entry) {
         double growth = draft.getGrowthPerTick(entry);
         double noise = Math.sqrt((growth + draft.getExpectedExpiry(entry)) * entry.dispersion());
+        // A key without a guard is repaired only for a whole event.
+        noise = draft.getGuardWidth(entry) == 0 ? Math.max(noise, entry.dispersion()) : noise;
         return entry.exactAllowance() > 0 ? Math.max(noise, Estimator.RISING_RATE_CHANGE * growth) : noise;
     }
 

@@ -173,11 +173,10 @@ final class Estimator {
         double dispersion = entry.dispersion();
         int sampleCount = entry.dispersionSampleCount();
         double tickCount = (double) elapsed / Math.max(1, draft.progressPerTick());
-        boolean hasStopped =
-                Math.abs(count - entry.anchorCount() - Math.round(expired)) <= errorSum
- && (slope == 0 || MIN_STOPPED_ERRORS * errorSum <= expected)
-                        && (MIN_STOPPED_GROWTH_PER_EXPIRY * expired <= expected || (slope == 0 && !isSparse))
-                        && (slope == 0 || expected >= MIN_STOPPED_EVENTS * dispersion || tickCount > MIN_STOPPED_TICKS);
+        boolean hasStopped = Math.abs(count - entry.anchorCount() - Math.round(expired)) <= errorSum
+                && (slope == 0 || MIN_STOPPED_ERRORS * errorSum <= expected)
+                && (MIN_STOPPED_GROWTH_PER_EXPIRY * expired <= expected || (slope == 0 && !isSparse))
+                && (slope == 0 || expected >= MIN_STOPPED_EVENTS * dispersion || tickCount > MIN_STOPPED_TICKS);
         if (elapsed > 0 && hasStopped) {
             slope = 0;
             allowance = EXACT_REPORT_ALLOWANCE;
@@ -193,10 +192,11 @@ final class Estimator {
             allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
-                // Without the last term, coarse steps would raise the dispersion, and that the steps.
+                // Without the last term, coarse steps and a rising key's changes of rate would raise the dispersion.
+                double otherVariance = roundingVariance + getGrowthVariance(entry, expected) - growthVariance;
                 double sample = residual
                         * residual
-                        / Doubles.max(1, expected + expired + Math.abs(residual) + roundingVariance / dispersion);
+                        / Doubles.max(1, expected + expired + Math.abs(residual) + otherVariance / dispersion);
                 dispersion = Doubles.max(
                         1, dispersion + (sample - dispersion) * (sampleCount == 1 ? 1 : growthPart) / sampleCount);
             }
