@@ -2,6 +2,7 @@ package io.edgetopk.transport.link;
 
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.transport.tls.NodeIdentity;
+import io.edgetopk.transport.tls.PeerCertificate;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Errors;
@@ -29,7 +30,7 @@ public final class Link {
     private final long id = LAST_ID.incrementAndGet();
     private final Channel channel;
     private final WritePacer pacer;
-    private final NodeIdentity peer;
+    private final PeerCertificate peerCertificate;
     private final boolean isPeerOfOldRelease;
     private final InetSocketAddress remoteAddress;
     private final LinkCounters counters;
@@ -38,12 +39,17 @@ public final class Link {
     private volatile @Nullable ConnectionTester tester;
     private volatile @Nullable Runnable replacer;
     private volatile boolean hasTimedOut;
-    private volatile boolean wasDropped;
+    private volatile @Nullable String replacementReason;
 
-    Link(Channel channel, WritePacer pacer, NodeIdentity peer, boolean isPeerOfOldRelease, LinkCounters counters) {
+    Link(
+            Channel channel,
+            WritePacer pacer,
+            PeerCertificate peerCertificate,
+            boolean isPeerOfOldRelease,
+            LinkCounters counters) {
         this.channel = channel;
         this.pacer = pacer;
-        this.peer = peer;
+        this.peerCertificate = peerCertificate;
         this.isPeerOfOldRelease = isPeerOfOldRelease;
         remoteAddress = (InetSocketAddress) channel.remoteAddress();
         this.counters = counters;
@@ -56,7 +62,11 @@ public final class Link {
 
     /** Returns the role and id in the peer's verified certificate. */
     public NodeIdentity getPeer() {
-        return peer;
+        return peerCertificate.identity();
+    }
+
+    public PeerCertificate getPeerCertificate() {
+        return peerCertificate;
     }
 
     /** Returns true if the peer is a site or a coordinator of release 0.4 or older. */
@@ -176,14 +186,18 @@ public final class Link {
         close("the connection timed out");
     }
 
-    /** A link that reports in datagrams stays open while its replacement is being connected. */
     void handleSilentDrop() {
-        wasDropped = true;
+        requestReplacement(SILENT_DROP_REASON);
+    }
+
+    /** Call it on the I/O thread. A link that reports in datagrams stays open while its replacement is being connected. */
+    void requestReplacement(String reason) {
+        replacementReason = reason;
         Runnable currentReplacer = replacer;
         if (currentReplacer != null && usesDatagrams()) {
             currentReplacer.run();
         } else {
-            close(SILENT_DROP_REASON);
+            close(reason);
         }
     }
 
@@ -192,8 +206,10 @@ public final class Link {
         replacer = newReplacer;
     }
 
-    boolean wasDropped() {
-        return wasDropped;
+    /** Returns the reason of {@link #requestReplacement}, or null if it was not called. */
+    @Nullable
+    String getReplacementReason() {
+        return replacementReason;
     }
 
     /** Records that the peer still answered datagrams when the connection ended. */
@@ -224,6 +240,6 @@ public final class Link {
 
     @Override
     public String toString() {
-        return "link " + id + " (" + peer + ")";
+        return "link " + id + " (" + getPeer() + ")";
     }
 }
