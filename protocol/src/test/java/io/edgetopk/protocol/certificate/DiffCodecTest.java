@@ -25,7 +25,7 @@ class DiffCodecTest {
                 .hasSize(encodeAndCheck(List.of(busy)).bytes().length + 80 / Byte.SIZE);
     }
 
-    /** Sites with one seed have the same events until their plans differ, so their diffs are those of sibling rankings. */
+    /** Two rankings of each kind have the same events, and different plans. */
     @Test
     void decodesRandomDiffsTogether() {
         List<Key> keys =
@@ -52,7 +52,8 @@ class DiffCodecTest {
         }
     }
 
-    private static Payload encodeAndCheck(List<Step> steps) {
+    /** Returns the encoded {@code steps}, which must decode to the same certificates. */
+    static Payload encodeAndCheck(List<Step> steps) {
         Payload payload = DiffCodec.encode(steps);
         assertThat(DiffCodec.decode(steps.stream().map(Step::base).toList(), payload, index -> key -> key))
                 .isEqualTo(steps.stream().map(Step::toUpdate).toList());
