@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,21 @@ class ContainerTest {
                                 .filter(argument -> argument.contains("=/tokens/"))
                                 .map(argument -> argument.replaceFirst(".*/", ""))
                                 .toList()));
+    }
+
+    /** Without a tag, Kubernetes would pull {@code edgetopk:latest} from a public registry at every start. */
+    @Test
+    void kubernetesExampleRunsTheImageThatTheDockerfileBuildsForThisVersion() throws IOException {
+        String image =
+                "edgetopk:" + Files.readString(Path.of("pom.xml")).replaceFirst("(?s).*?<version>(.*?)<.*", "$1");
+
+        assertThat(Path.of("../examples/container/Dockerfile")).content().contains("-t " + image + " ");
+        assertThat(readManifest().stream().flatMap(document -> document.findParents("image").stream()))
+                .hasSize(3)
+                .allSatisfy(container -> {
+                    assertThat(container.get("image").asText()).isEqualTo(image);
+                    assertThat(container.path("imagePullPolicy").asText()).isEqualTo("IfNotPresent");
+                });
     }
 
     private static List<JsonNode> readManifest() throws IOException {
