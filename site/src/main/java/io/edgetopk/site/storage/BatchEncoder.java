@@ -5,6 +5,8 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.table.KeyColumn;
+import io.edgetopk.site.storage.table.PaneCounts;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -76,6 +78,25 @@ final class BatchEncoder {
                 keys.reset(new byte[0]);
             }
         });
+    }
+
+    /** Writes counts that take no position, as those of a merge or a backfill. */
+    void writeCounts(RankingCounts ranking, PaneCounts counts, EventCounts eventCounts) {
+        for (int start = 0; start == 0 || start < counts.getSize(); start += ids.length) {
+            counts.sliceKeys(start, Math.min(counts.getSize(), start + ids.length), keys);
+            state.getCounts().getDictionary().resolveIds(keys, ids);
+            events.reset(List.of(ranking));
+            for (int index = 0, target = 0; index < keys.getSize(); index++) {
+                long pane = counts.getPane(start + index);
+                if (index == 0 || pane != counts.getPane(start + index - 1)) {
+                    target = events.resolveTarget(LongList.of(pane));
+                }
+                events.addEvent(index, counts.getCount(start + index), target);
+            }
+            writeIds(ids, keys.getSize());
+            LogRecords.writeRankingEvents(output, start == 0 ? eventCounts : NO_EVENTS, events, keys.getSize());
+        }
+        keys.reset(new byte[0]);
     }
 
     /**
