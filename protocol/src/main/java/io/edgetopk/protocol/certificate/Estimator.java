@@ -195,10 +195,11 @@ final class Estimator {
             allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
-                // Without the last term, coarse steps would raise the dispersion, and that the steps.
+                // Without the last term, coarse steps and a rising key's changes of rate would raise the dispersion.
+                double otherVariance = roundingVariance + getGrowthVariance(entry, expected) - growthVariance;
                 double sample = residual
                         * residual
-                        / Doubles.max(1, expected + expired + Math.abs(residual) + roundingVariance / dispersion);
+                        / Doubles.max(1, expected + expired + Math.abs(residual) + otherVariance / dispersion);
                 dispersion = Doubles.max(
                         1, dispersion + (sample - dispersion) * (sampleCount == 1 ? 1 : growthPart) / sampleCount);
             }
