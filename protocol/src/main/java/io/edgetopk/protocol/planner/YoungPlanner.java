@@ -69,8 +69,8 @@ final class YoungPlanner {
         boolean holdsCut = !result.isProved()
                 && input.getReachableCertificates().stream()
                         .noneMatch(certificate -> certificate.isAtCapacity(input.maxSiteCapacity()));
-        Limits youngLimits =
-                CapacityPolicy.allowForGrowth(input, limits.withExpiryLevel(SlackLevel.EXACT)).withHeldCut(holdsCut);
+        Limits youngLimits = CapacityPolicy.allowForGrowth(input, limits.withExpiryLevel(SlackLevel.EXACT))
+                .withHeldCut(holdsCut);
         boolean fits = watchList.size() <= MAX_WATCHED_KEYS_PER_RANK * result.k()
                 && WatchListTrimmer.sumUnits(watchList) <= WatchListTrimmer.getMaxRetainedUnits(youngLimits);
         if (!fits || youngLimits.dormancyThreshold() > 0) {
