@@ -60,8 +60,8 @@ site's start.
 
 ## The bytes of a closing
 
-0.4.0 spent about 17 kB of each site in the 10 s of a closing, at 400 sites. I had planned a proof that starts from the live ranking's last certificates. Measuring first showed
-that the [first report's limit of 3k keys](start-in-one-round.md) had already removed most of it, so I did not build that.
+0.4.0 spent about 17 kB of each site in the 10 s of a closing, at 400 sites. Attributing them showed that most were gone already, probably by the
+[first report's limit of 3k keys](start-in-one-round.md), which I did not isolate. So the proof is unchanged.
 
 `benchmarks/wan hour-closed hour-open --sites 50`, seed 1. Their difference is 3.6 kB a site, and 3.9 at 100 sites:
 
@@ -77,3 +77,14 @@ I had expected a link to forget the keys' numbers within a whole hour. After 3,6
 
 On real processes (`benchmarks/kernel-counters hour-closed 4`), against the mean of the 10 s before and after: 14.6 kB with 0.4.0, and 8.8 and 9.1 kB in two runs now. Three of those four
 sites get a copy of 4.7 kB. With its simulated overhead of 0.8 kB that is 4.1 kB of each figure, and a hundredth of that at 400 sites. So a closing fell from **10.5 to about 4.9 kB**.
+
+## Weeks and months
+
+A week or a month is one pane, like a day, so only its boundaries were new. A week starts on Monday. Two things did not scale:
+
+- Final answers expired with the samples after 30 days, so January's would have gone before February's closed. They now have their own
+  retention. A period still waits for its final answer only as long as the samples' retention, because the sites keep its counts meanwhile.
+- Every pass of the backup at the sites went over all stored answers. An hourly ranking now has 9,600, so a pass covers the last 30 days,
+  and one pass a minute covers all.
+
+A month of single-use keys stays on a site's disk until the month is final: 4.7 TB at 200,000 events/s with 10% of them, extrapolated.
