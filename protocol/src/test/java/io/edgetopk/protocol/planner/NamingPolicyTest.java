@@ -50,6 +50,6 @@ class NamingPolicyTest {
 
     private static PlannerInput createInput(VerificationResult result) {
         var keys = new Verifier(new DormantKeys(), FUNCTION).getKeyTable();
-        return new PlannerInput(List.of(), keys, result, result, false, 100, 0, true, Set.of(), 1000, 0);
+        return new PlannerInput(List.of(), keys, result, result, false, 100, 0, true, Map.of(), 1, 1000, 0);
     }
 }
