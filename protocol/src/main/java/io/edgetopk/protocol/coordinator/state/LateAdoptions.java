@@ -88,7 +88,10 @@ public final class LateAdoptions {
     Gap findGap(String siteId, Coverage coverage) {
         Adoption adoption = adoptions.get(siteId);
         adoption = adoption == null || adoption.phase() == Phase.EXPECTED ? null : adoption;
-        if (coverage.gaps().isEmpty()) {
+        if (coverage.gaps().isEmpty() && adoption == null && ranking.hasBackfill()) {
+            // A reset empties the certificate, while the latest proof can be from the middle of the backfill.
+            return new Gap(NO_GAP, OPEN_END, coverage.first());
+        } else if (coverage.gaps().isEmpty()) {
             // The directory of a site that has never reported can be merged in the middle of its backfill.
             return adoption == null
                     ? Gap.NONE
