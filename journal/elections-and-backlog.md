@@ -26,3 +26,11 @@ restarted replica receives a minute of log in a second.
 ## Result
 
 `StalledReplicaTest`, with an election timeout of 1 s and a backlog of 200 s: the whole test takes 3 s if the logs are equal, and 13 s if only the slow replica can win.
+
+## A restart without a spare replica
+
+In the third run, one pause of the leader cost 10 s. A replica had been down for 10 s with an intact disk. The leader took a snapshot every 4.5 s and purged its log up to each, so that replica needed
+a snapshot of 35 MB, at 8 to 17 MB/s. The pause came during the transfer, and the new leader could commit nothing until it had sent its own from the start.
+
+The log now keeps as many bytes before the snapshot as the snapshot has, which was over a minute there. A fixed number of entries, which is all that Ratis offers, would be seconds
+in a steady large cluster or gigabytes during a start. It costs one more snapshot's size on the disk. A replica with an empty disk still needs the transfer.

@@ -82,6 +82,7 @@ public final class RaftReplica implements Closeable {
     private final PeerMonitor monitor;
     private final ReadIndex readIndex;
     private final LogEraser eraser;
+    private final LogRetention retention;
     private final Set<Consumer<Throwable>> readCancellers = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService leadershipThread = createScheduler("raft-leadership");
     private final ScheduledExecutorService probeThread = createScheduler("raft-probe");
@@ -146,6 +147,7 @@ public final class RaftReplica implements Closeable {
                 settings, node, client, fenceRecord::formatProbe, stateMachine.getFormatVersion(), blockingExecutor);
         readIndex = new ReadIndex(settings, node, gate, client);
         eraser = new LogEraser(node, this::submitBarrier);
+        retention = new LogRetention(node.getDivision());
     }
 
     /** Loads the latest snapshot, listens for peers and begins recovery. The caller closes the replica on failure. */
@@ -502,6 +504,7 @@ public final class RaftReplica implements Closeable {
         Map<String, ReplicaReport> reports = monitor.getReports();
         upgradeDirectory();
         checkProgress();
+        retention.purgeLog();
         role.handleReports(self, reports);
         candidacyGuard.handleReports(self, reports.values());
         recovery.handleReports(self, reports, startMs);

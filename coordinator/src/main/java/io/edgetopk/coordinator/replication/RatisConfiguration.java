@@ -84,12 +84,10 @@ final class RatisConfiguration {
         Log.setWriteBufferSize(properties, toSize(MAX_ENTRY_MIB + 1));
         Log.setSegmentSizeMax(properties, toSize(MAX_ENTRY_MIB));
         Log.setSegmentCacheSizeMax(properties, toSize(4 * MAX_ENTRY_MIB));
-        // RatisStateMachine decides when to take a snapshot. A replica that is down does not hold the log back.
+        // RatisStateMachine decides when to take a snapshot, and LogRetention what to purge.
         RaftServerConfigKeys.Snapshot.setCreationGap(properties, 1);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 1);
-        Log.setPurgeUptoSnapshotIndex(properties, true);
-        Log.setPurgeGap(properties, 1);
-        Log.setPurgePreservationLogNum(properties, 64);
+        Log.setPurgePreservationLogNum(properties, Long.MAX_VALUE / 2);
     }
 
     private static TimeDuration toDuration(long durationMs) {

@@ -84,6 +84,37 @@ class SnapshotTransferTest {
         }
     }
 
+    @Test
+    void followerThatMissedLessThanASnapshotCatchesUpFromTheLog(@TempDir Path directory) throws Exception {
+        try (var group = new TestGroup(directory)) {
+            group.setSnapshotThresholdBytes(1);
+            group.startGroup("a", "b", "c");
+            String leader = group.awaitLeader();
+            String follower = group.getOtherPeers(leader).get(0);
+            group.writeValue(leader, "x".repeat(1 << 20));
+            // Refused commands enlarge the log, and not the snapshot.
+            group.writeValue(leader, "x".repeat(1 << 20));
+            RaftNode node = group.getNode(leader);
+            var segments = new LogSegments(node.getDivision());
+            long firstEndIndex = segments.closeOpenSegment();
+            group.writeValue(leader, "received");
+            group.readValues(follower);
+            group.stopReplica(follower);
+            group.writeValue(leader, "missed");
+            long missedIndex = segments.closeOpenSegment();
+            await().atMost(TestGroup.TIMEOUT).pollInterval(Duration.ofMillis(1)).until(() -> {
+                group.writeValue(leader, UUID.randomUUID().toString());
+                return node.getSnapshotIndex() > missedIndex + 100
+                        && node.getDivision().getRaftLog().getStartIndex() > firstEndIndex;
+            });
+
+            group.blockSnapshots(follower);
+            group.startReplica(follower);
+
+            assertThat(group.readValues(follower)).contains("missed");
+        }
+    }
+
     /** Deletes the entries that the leader has now, so that a follower without them needs a snapshot. */
     private static void purgeLog(TestGroup group, String leader) throws Exception {
         RaftNode node = group.getNode(leader);
