@@ -40,3 +40,34 @@ its reports twice.
 
 Is 0.5 slower than 0.4.0 on the same machines, and where does a late answer's time go? The first run's records show 100 to 700 ms from an entry's stamp to the reader, and cannot divide that
 among the commit, the apply and the reader itself. The coordinators now log each entry and each slow step, and both releases run in turn on one cluster.
+
+## The second and third runs, and an error in their set-up
+
+Both had the first run's machines, links and rate. Neither was recounted, and the run of 0.4.0 was dropped, because the log of slow steps named the causes without it.
+
+**In all three runs the cap of 5.12 Mbit/s also held the coordinators.** It was set between the regions, where it applies to each machine on either side. A leader could so send
+each site about 32 kbit/s in place of 256, and its bursts were dropped. Lost `Resume` frames made the stragglers of each failover, and lost plans slowed each start. A site's
+own trace showed it: frames that the leader had sent at once arrived seconds apart.
+
+| Longest delay, s | Second, `b303808e` | Third, `edb8193b` |
+|---|---|---|
+| First events | 7.95 | 5.56 |
+| A new hour; its closing | 4.5 | 3.21; 2.52 |
+| Five rankings are created: the others; their own | 5.35; 13.1 | 5.98; 13.3 |
+| 40 sites are lost; they return | 3.66; 4.4 | 2.29; 3.32 |
+| 5% loss | 3.66 | 2.65 |
+| The leader's faults | 3.7 to 7.9, and once 57 | 2.75 to 4.9, and once 10.1. At the median site 1.8 to 2.5 |
+| A replica returns | | 1.75 to 2.5 |
+| The flash crowd | | 2.32 |
+
+The runs still found faults of the product:
+
+- The 57 s: a replica that was 45 s behind in applying its log [won an election](elections-and-backlog.md).
+- The 10.1 s: a replica that had been away for 15 s needed a whole snapshot, because the log before the last one was purged at once. `LogRetention` now keeps it.
+- A sparse ranking's verification took 85 to 300 ms, because each key's bounds were summed over the sites anew. `KeyBounds` now computes all in one pass.
+- Two lost requests in a row cost a site a timeout. After a recent loss a link sends a third: such ticks fell from 4 of 16 seeds to 1 of 32, for 2% more bytes.
+- A slow site sealed no cut between two holds, and a round for one slow site stopped the planner for all.
+
+## The third question
+
+What remains with only the sites' links capped, 10 sites a machine, and those fixes?
