@@ -76,7 +76,7 @@ final class CutSchedule {
 
     private boolean isNewPeriod;
     private boolean hasSkippedTick;
-    private boolean isStartCutDue;
+    private boolean isCutRequired;
     private boolean isCutOverdue;
     private boolean hasLimits;
     private boolean hasRound;
@@ -137,7 +137,7 @@ final class CutSchedule {
                 return DueCut.EXTRA;
             }
             case BEFORE_FIRST_CUT -> {
-                isStartCutDue = true;
+                isCutRequired = true;
                 hasSkippedTick = false;
                 hasLimits = false;
                 hasRound = false;
@@ -149,8 +149,8 @@ final class CutSchedule {
                 isNewPeriod = false;
                 setPhase(hasRound ? Phase.REALIGNING : Phase.REGULAR, Long.MAX_VALUE);
                 // A second cut of the same records would make the site seem idle.
-                isStartCutDue = hasSkippedTick || (hasRound && hasLogGrown());
-                return isStartCutDue ? DueCut.DEFERRED : DueCut.NONE;
+                isCutRequired = hasSkippedTick || (hasRound && hasLogGrown());
+                return isCutRequired ? DueCut.DEFERRED : DueCut.NONE;
             }
             case REALIGNING -> {
                 deadlineMs = Long.MAX_VALUE;
@@ -170,7 +170,7 @@ final class CutSchedule {
         sealedWatermark = coverage.watermark();
         sealedAtMs = nowMs;
         isCutOverdue = false;
-        isStartCutDue = false;
+        isCutRequired = false;
         if (phase == Phase.REGULAR || (phase == Phase.AWAITING_PLAN && coverage.total() == 0)) {
             boolean hasRecords = coverage.watermark() >= coverage.first();
             isNewPeriod = false;
@@ -190,9 +190,12 @@ final class CutSchedule {
         }
     }
 
-    /** Returns true if the due cut is a start's first, or answers its first plan. Limits hold neither of those. */
-    boolean isStarting() {
-        return isStartCutDue;
+    /**
+     * Returns true if no limits may hold the due cut: it is a start's first, answers its first plan, or has been released. A slow site
+     * could otherwise adopt each release together with the next hold.
+     */
+    boolean isCutRequired() {
+        return isCutRequired;
     }
 
     /** Call if a cut was due, and the site's limits hold the last one. */
@@ -203,6 +206,7 @@ final class CutSchedule {
     /** Call when a plan with new limits has arrived. */
     void handleLimits(boolean holdsCut, boolean isUrgent, long nowMs) {
         if (isCutOverdue && !holdsCut && (phase == Phase.REGULAR || phase == Phase.REALIGNING)) {
+            isCutRequired = true;
             deferredCutCount = 0;
             setPhase(Phase.REALIGNING, nowMs);
         } else if (phase == Phase.AWAITING_PLAN) {

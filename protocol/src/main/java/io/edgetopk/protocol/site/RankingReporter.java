@@ -114,7 +114,7 @@ final class RankingReporter {
 
     boolean holdsCut() {
         return cut != null
-                && !cuts.isStarting()
+                && !cuts.isCutRequired()
                 && CertificateBuilder.holdsCut(stream.certificates.getLatest(), pendingPlans);
     }
 

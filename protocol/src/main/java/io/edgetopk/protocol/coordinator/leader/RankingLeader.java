@@ -95,6 +95,10 @@ final class RankingLeader {
         roundSites.clear();
         extendRound(siteIds, deadlineMs);
         endsWithProof = isResolution;
+        if (isResolution) {
+            // The sites that the round skips count as replies, so that one slow site holds up no other's next plan.
+            maxMissingReplies = state.getReachableScope().sites().size() / MISSING_REPLY_DIVISOR;
+        }
     }
 
     void extendRound(List<String> siteIds, long deadlineMs) {
