@@ -14,7 +14,8 @@ class HeldCutTest {
         cluster.checksRestoredReplica = false;
         TestSite slowSite = cluster.sites.get(19);
         cluster.sites.forEach(site -> List.of("a", "b", "c").forEach(key -> site.add(key, 1000)));
-        cluster.sites.forEach(site -> site.add("top", 100_000)); // With this total, later events do not change the border share.
+        cluster.sites.forEach(
+                site -> site.add("top", 100_000)); // With this total, later events do not change the border share.
         cluster.runFor(8000);
         cluster.extraDelayMs =
                 (site, message) -> site == slowSite && message instanceof Message.PlanUpdate ? 60_000 : 0;
@@ -28,7 +29,11 @@ class HeldCutTest {
         List.of("f", "g").forEach(key -> cluster.sites.get(0).add(key, 30_000));
         cluster.runFor(2000);
 
-        assertThat(cluster.coordinator.getCertificate("default", "s1").orElseThrow().getKeys()).contains(Key.of("f"));
+        assertThat(cluster.coordinator
+                        .getCertificate("default", "s1")
+                        .orElseThrow()
+                        .getKeys())
+                .contains(Key.of("f"));
     }
 
     @Test

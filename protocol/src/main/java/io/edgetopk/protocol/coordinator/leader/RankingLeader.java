@@ -1,7 +1,5 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import io.edgetopk.protocol.certificate.Coverage;
-import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingState;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +16,7 @@ import java.util.Set;
  */
 final class RankingLeader {
     /** The quorum of a round is all but its sites divided by this. At 1% loss, about as many bulk replies need a retransmission. */
-    private static final int MISSING_REPLY_DIVISOR = 10;
+    static final int MISSING_REPLY_DIVISOR = 10;
     /**
      * A planner's run takes time for each certificate, and an unproved ranking could have one after every batch. So in a large
      * cluster it pauses this long for each {@link #CERTIFICATES_PER_PAUSE} of all rankings, but for less than a tick.
@@ -41,20 +39,13 @@ final class RankingLeader {
     /** The sites whose reply in this round has not arrived. A ranking's first reports are a round too. */
     private final Set<String> roundSites = new HashSet<>();
 
-    /** The sites whose report of the latest extra cut has not arrived. */
-    private final Set<String> extraCutSites = new HashSet<>();
+    private final ExtraCutCollector extraCuts;
 
     /**
      * By site, the number of the reply or the extra cut's report that has arrived in time, and waits for the log. The planner waits
      * for no later report, since a busy leader always has some.
      */
     private final Map<String, Long> uncommittedReports = new HashMap<>();
-
-    private int extraCutCount;
-    private int maxMissingExtraCuts;
-    private long extraCutDeadlineMs = Long.MIN_VALUE;
-    /** True from the first report of an extra cut until the planner has run. */
-    private boolean isCollectingExtraCuts;
 
     private long earliestRunMs = Long.MIN_VALUE;
     private boolean endsWithProof;
@@ -73,6 +64,7 @@ final class RankingLeader {
         this.isInternal = isInternal;
         this.state = state;
         this.planner = planner;
+        extraCuts = new ExtraCutCollector(state);
     }
 
     void awaitSite(String siteId, long deadlineMs) {
@@ -136,38 +128,15 @@ final class RankingLeader {
         return nowMs + (hasQuorum() ? schedule.getLateDelayMs() : schedule.getReportTimeoutMs());
     }
 
-    /**
-     * Returns by when the report of a cut between two ticks should be verified. The first such report makes the ranking wait for a
-     * quorum of the other sites, but only until a deadline, because a site without events seals no such cut.
-     */
+    /** Returns by when the report of a cut between two ticks should be verified. */
     long handleExtraCut(String siteId, long reportNumber, TickSchedule schedule, long nowMs) {
-        boolean isInTime = awaitsExtraCuts(nowMs);
-        boolean awaitsPlanner = isCollectingExtraCuts && hasChanged;
-        // A collection that has ended with the cuts of a few sites alone must not absorb the next cut of the others.
-        boolean isAbandoned = !isCollectingExtraCuts && extraCutCount <= maxMissingExtraCuts;
-        boolean isCollected = !isAbandoned && extraCutSites.remove(siteId);
-        extraCutCount++;
-        if (!isCollected && !awaitsPlanner) {
-            isInTime = true;
-            extraCutCount = 1;
-            // The first records of a site that joins a running ranking are no start at the others.
-            boolean isFirst = !hasRecords(state.getSite(siteId));
-            extraCutSites.clear();
-            state.sites.values().stream()
-                    .filter(site -> site.isReachable() && !(isFirst && hasRecords(site)))
-                    .forEach(site -> extraCutSites.add(site.getId()));
-            maxMissingExtraCuts = extraCutSites.size() / MISSING_REPLY_DIVISOR;
-            extraCutSites.remove(siteId);
-            extraCutDeadlineMs = nowMs + schedule.getReportTimeoutMs();
-            isCollectingExtraCuts = true;
-        }
-        if (isInTime) {
+        if (extraCuts.addReport(siteId, hasChanged, schedule.getReportTimeoutMs(), nowMs)) {
             uncommittedReports.put(siteId, reportNumber);
         }
-        if (awaitsExtraCuts(nowMs)) {
-            return extraCutDeadlineMs;
+        if (extraCuts.isWaiting(nowMs)) {
+            return extraCuts.getDeadlineMs();
         }
-        return isCollectingExtraCuts ? nowMs : nowMs + schedule.getLateDelayMs();
+        return extraCuts.isCollecting() ? nowMs : nowMs + schedule.getLateDelayMs();
     }
 
     void markChanged() {
@@ -184,10 +153,10 @@ final class RankingLeader {
         if (endsWithProof && planner.isRoundComplete()) {
             startRound(List.of(), /* isResolution= */ false, Long.MIN_VALUE);
             uncommittedReports.clear();
-            extraCutDeadlineMs = Long.MIN_VALUE;
+            extraCuts.stopWaiting();
         }
-        if (awaitsExtraCuts(nowMs)) {
-            batcher.verifyBy(state.id, extraCutDeadlineMs);
+        if (extraCuts.isWaiting(nowMs)) {
+            batcher.verifyBy(state.id, extraCuts.getDeadlineMs());
             return false;
         }
         boolean isRoundOpen = !hasQuorum()
@@ -203,19 +172,10 @@ final class RankingLeader {
         }
         hasChanged = false;
         wasProved = isProved;
-        isCollectingExtraCuts = false;
+        extraCuts.handlePlannerRun();
         long pauseCount = (long) state.sites.size() * rankingCount / CERTIFICATES_PER_PAUSE;
         earliestRunMs = nowMs + Math.min(MAX_PAUSE_MS, pauseCount * PAUSE_MS);
         return true;
-    }
-
-    private boolean awaitsExtraCuts(long nowMs) {
-        return nowMs < extraCutDeadlineMs && extraCutSites.size() > maxMissingExtraCuts;
-    }
-
-    private static boolean hasRecords(RankedSite site) {
-        Coverage coverage = site.getCertificate().coverage();
-        return coverage.watermark() >= coverage.first();
     }
 
     private boolean hasQuorum() {
