@@ -27,6 +27,7 @@ A coverage is one range, so a backfill ends at the first gap in the records, suc
 | 42 | Counts of a step in a spilled run were taken for sealed, because a step takes no position | A cut's revision is the watermark plus a durable count of steps |
 | 48, 140 | An older proof lost its flag when the certificate's window moved on | A gap records from which position it is filled |
 | 3013 | A reset emptied the certificate, and the last proof lost its flag too | An empty certificate counts as filled from position 1 |
+| 3063 | The table of sites kept that flag after a report without a gap | It compares the gap at each report |
 | Runs with clock steps | Raising the bound on event times at a clock's correction widened the gaps of queries | Backfills have their own bound |
 | 187, 411 | The checker expected events from before a site's reset | It excuses those before `lost_before`, which the answer states |
 

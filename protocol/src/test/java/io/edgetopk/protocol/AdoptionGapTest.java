@@ -7,6 +7,7 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both sites have reported 100 events, and the first is then cut off while the ranking {@code late} is created. */
@@ -106,9 +108,37 @@ class AdoptionGapTest {
         createRanking(Map.of());
         returnWithEvents(50);
 
-        rebuildCluster();
+        rebuildCluster(cluster.sites);
 
         assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsExactly(101L, NO_GAP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backfillStatesASiteThatWasRetiredInItsIntervalUntilTheWindowHasPassed(boolean isRebuilt) {
+        retireSiteWhileRetaining();
+        createRanking(Map.of("window", "1m"));
+        if (isRebuilt) {
+            rebuildCluster(cluster.sites.subList(1, 2));
+        }
+        assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsExactly(1L, NO_GAP);
+        assertThat(countIncompleteSites()).isEqualTo(1);
+
+        cluster.runFor(70_000);
+
+        assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsOnly(NO_GAP);
+        assertThat(countIncompleteSites()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10s, 0", "1m, 1"})
+    void backfillOverAllTimeStatesOnlyARetirementInItsInterval(String backfill, int expected) {
+        retireSiteWhileRetaining();
+        cluster.runFor(30_000);
+        createRanking(Map.of("backfill", backfill));
+
+        assertThat(getAnswer().sites().get(0).gapFirst()).isEqualTo(expected);
+        assertThat(countIncompleteSites()).isEqualTo(expected);
     }
 
     /** Asserts the symptom of a known issue. */
@@ -118,17 +148,33 @@ class AdoptionGapTest {
         createRanking(Map.of("window", "1h"));
         returnWithEvents(50);
 
-        rebuildCluster();
+        rebuildCluster(cluster.sites);
 
         assertThat(getAnswer().sites().get(0).gapFirst()).isEqualTo(NO_GAP);
     }
 
-    private void rebuildCluster() {
+    private void rebuildCluster(List<TestSite> connectedSites) {
         long clusterId = cluster.coordinator.getClusterId().orElseThrow();
         cluster.startEmptyCoordinator();
         cluster.commit(Commands.initialize(clusterId, List.of("s0", "s1")));
-        cluster.sites.forEach(cluster::connect);
+        connectedSites.forEach(cluster::connect);
         cluster.runFor(10_000);
+    }
+
+    private void retireSiteWhileRetaining() {
+        var retention = new Window.Retention(600_000, 1L << 30);
+        assertThat(cluster.commit(Commands.updateQueries(QueryCommand.ofRetain("q", List.of("key"), retention))))
+                .isEmpty();
+        cluster.commit(Commands.updateQueries(QueryCommand.ofCancel("q"))); // The test's sites cannot scan.
+        cluster.runFor(20_000);
+        site.add("retained", 50);
+        cluster.runFor(2000);
+        cutOffSite();
+        assertThat(cluster.commit(Commands.retire(site.id))).isEmpty();
+    }
+
+    private int countIncompleteSites() {
+        return cluster.coordinator.getRankings().get("late").backfill().incompleteSiteCount();
     }
 
     private void cutOffSite() {

@@ -264,7 +264,8 @@ public record TopK(
      * @param lostBefore events that the site saved before this time may be missing, because an operator has reset it; null
      *     if the answer covers no such time
      * @param gapFirst the site's uncounted events from this position to before {@code first} may belong to the ranking, because it was
-     *     unreachable at the creation, or its backfill is running or has found a gap; otherwise null
+     *     unreachable at the creation, or its backfill is running or has found a gap. For a retired site with watermark 0, that is all its
+     *     events. Otherwise null.
      */
     public record Site(
             String id,

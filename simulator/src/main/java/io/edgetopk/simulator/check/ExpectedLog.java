@@ -75,6 +75,7 @@ public final class ExpectedLog {
 
     private final Set<Batch> publishedBatches = new LinkedHashSet<>();
     private final Set<Long> logIds = new HashSet<>();
+    private long activeWatermark;
 
     /** A certificate and several answers cover the same events. */
     private final Map<Range, long[]> recentCounts = new HashMap<>();
@@ -219,6 +220,19 @@ public final class ExpectedLog {
         return listEvents(site.watermark()).stream()
                 .limit(endPosition - 1)
                 .filter(event -> event.timeMs() >= Math.max(fromMs, site.lostBeforeMs()) && event.timeMs() < untilMs)
+                .findFirst();
+    }
+
+    /** Call with the watermark of each answer in which the site is not retired. */
+    void recordActiveWatermark(long watermark) {
+        activeWatermark = Math.max(activeWatermark, watermark);
+    }
+
+    /** Returns an event from {@code fromMs} on that was published before the site's retirement. */
+    Optional<Event> findEventBeforeRetirement(long fromMs) {
+        return getCurrent().events().stream()
+                .limit(activeWatermark)
+                .filter(event -> Math.min(event.timeMs(), event.trueTimeMs()) >= fromMs)
                 .findFirst();
     }
 

@@ -317,6 +317,7 @@ public final class RankingInvariants {
                 checkStaleFlags(answer, entry.stampedAtUs());
                 answer.sites().forEach(site -> checkGap(answer, site));
                 answer.sites().forEach(site -> checkBackfill(ranking, answer, site));
+                answer.sites().forEach(site -> checkRetiredSite(ranking, answer, site));
                 windowInvariants.checkAnswer(answer, Clock.toTrueEpochMs(entry.stampedAtUs()));
             }
         }
@@ -346,6 +347,27 @@ public final class RankingInvariants {
                         throw new PromiseViolation("P4 backfill: version=" + answer.version() + " omits " + event
                                 + " outside the gap of " + site);
                     });
+        }
+    }
+
+    /** A retired site never catches up, so a backfill that has none of its events must state the gap. */
+    private void checkRetiredSite(RankingStatus ranking, Answer answer, Answer.Site site) {
+        ExpectedLog log = getExpectedLog(site.id());
+        if (site.state() != Answer.SiteState.RETIRED) {
+            log.recordActiveWatermark(site.watermark());
+        } else if (ranking.backfill() != null
+                && site.watermark() == 0
+                && site.gapFirst() == LateAdoptions.NO_GAP
+                && !ExpectedLog.isKeptLog(site.id())
+                && !log.hasReplacedDisk()
+                && !hasLackedLabels(site.id())) {
+            long fromMs = answer.sites().stream()
+                    .mapToLong(Answer.Site::windowStartMs)
+                    .reduce(ranking.getCountedFromMs(), Math::max);
+            log.findEventBeforeRetirement(fromMs).ifPresent(event -> {
+                throw new PromiseViolation(
+                        "P4 backfill: version=" + answer.version() + " omits " + event + " of the retired " + site);
+            });
         }
     }
 

@@ -269,7 +269,10 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
                 position.windowStartMs(),
                 position.receiverId(),
                 siteFlags.laggingSenders(),
-                siteFlags.gap().findFirst(position.first(), position.windowStartMs()),
+                siteFlags
+                        .gap()
+                        .findFirst(
+                                position.first(), siteFlags.gap().isWholeLog() ? minLossMs : position.windowStartMs()),
                 siteFlags.lostBeforeMs() > minLossMs ? siteFlags.lostBeforeMs() : SiteEntry.NO_LOSS);
     }
 }

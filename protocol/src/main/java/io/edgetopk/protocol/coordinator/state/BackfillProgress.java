@@ -8,11 +8,15 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
  *
  * @param countedFromMs see {@link RankingCatalog.Entry}
  * @param share the mean part of the backfill's interval that the reachable sites have finished. It is 1 once none is running.
- * @param incompleteSiteCount the sites that lack a part of the interval, and are unreachable or have not retained it
+ * @param incompleteSiteCount the sites that lack a part of the interval, and are unreachable, retired or have not retained it
  */
 public record BackfillProgress(long countedFromMs, double share, int runningSiteCount, int incompleteSiteCount) {
 
     static BackfillProgress compute(RankingCatalog.Entry entry, RankingState ranking) {
+        long windowStartMs = ranking.sites.values().stream()
+                .mapToLong(site -> site.certificate.coverage().windowStartMs())
+                .max()
+                .orElse(Coverage.NO_WINDOW);
         double remainingShare = 0;
         int reachableCount = 0;
         int runningCount = 0;
@@ -25,7 +29,7 @@ public record BackfillProgress(long countedFromMs, double share, int runningSite
             if (lacksEvents && site.isReachable() && !coverage.lacksInput()) {
                 runningCount++;
                 remainingShare += isUnreported ? 1 : computeRemainingShare(entry, coverage);
-            } else if (lacksEvents) {
+            } else if (lacksEvents || site.findGap().lacksWholeLog(windowStartMs)) {
                 incompleteCount++;
             }
         }

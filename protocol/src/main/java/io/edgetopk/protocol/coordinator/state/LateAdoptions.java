@@ -43,17 +43,30 @@ public final class LateAdoptions {
      * The events of a site from position {@code first} to before its adoption. None is later than {@code endMs}.
      *
      * @param filledFirst how far a backfill has got. An answer with an older proof also lacks the events from there on.
+     * @param isWholeLog true for a retired site that has not reported the ranking, so that the gap exceeds its watermark
      */
-    record Gap(long first, long endMs, long filledFirst) {
+    record Gap(long first, long endMs, long filledFirst, boolean isWholeLog) {
         static final Gap NONE = new Gap(NO_GAP, OPEN_END);
 
         Gap(long first, long endMs) {
             this(first, endMs, Long.MAX_VALUE);
         }
 
+        Gap(long first, long endMs, long filledFirst) {
+            this(first, endMs, filledFirst, false);
+        }
+
+        static Gap createWholeLog(long endMs) {
+            return new Gap(1, endMs, 1, true);
+        }
+
+        boolean lacksWholeLog(long windowStartMs) {
+            return isWholeLog && windowStartMs <= endMs;
+        }
+
         /** Returns the first position that an answer from {@code answerFirst} and {@code windowStartMs} on lacks, or {@link #NO_GAP}. */
         long findFirst(long answerFirst, long windowStartMs) {
-            if (first != NO_GAP && first < answerFirst && windowStartMs <= endMs) {
+            if ((first != NO_GAP && first < answerFirst && windowStartMs <= endMs) || lacksWholeLog(windowStartMs)) {
                 return first;
             }
             return filledFirst < answerFirst ? filledFirst : NO_GAP;
@@ -82,6 +95,18 @@ public final class LateAdoptions {
     /** Call once the catalog has what is known at the creation. */
     void setEntry(RankingCatalog.Entry created) {
         ranking = created;
+    }
+
+    /** A site that was retired or merged during the backfill's interval has events in it, and nobody fills them. */
+    Gap findGap(RankedSite ranked) {
+        Coverage coverage = ranked.certificate.coverage();
+        boolean isUnreported = ranked.sequence == 0 && coverage.watermark() == 0;
+        return ranking.hasBackfill()
+                        && isUnreported
+                        && ranked.site.isRetired()
+                        && ranked.site.endedAtMs > ranking.countedFromMs()
+                ? Gap.createWholeLog(ranked.site.endedAtMs)
+                : findGap(ranked.getId(), coverage);
     }
 
     /** Returns the gap of the site whose latest certificate has {@code coverage}. */

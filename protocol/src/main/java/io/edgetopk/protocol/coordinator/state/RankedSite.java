@@ -70,7 +70,7 @@ public final class RankedSite {
     }
 
     LateAdoptions.Gap findGap() {
-        return ranking.lateAdoptions.findGap(site.id, certificate.coverage());
+        return ranking.lateAdoptions.findGap(this);
     }
 
     public long getRetiredAtMs() {

@@ -252,10 +252,7 @@ public final class RankingState {
         Coverage previous = site.certificate.coverage();
         site.certificate = next;
         table.markReported(site);
-        if (!(previous.gaps().isEmpty() && next.coverage().gaps().isEmpty())
-                && !hasSameGap(previous, next.coverage())) {
-            markChanged(site);
-        } else if (site.sequence == 0) {
+        if (backfillProgress != null && (site.sequence == 0 || !hasSameGap(previous, next.coverage()))) {
             backfillProgress = null;
         }
     }

@@ -52,7 +52,9 @@ record SiteFlags(
                 site.forked(),
                 site.clockOffsetMs(),
                 site.laggingSenders(),
-                new LateAdoptions.Gap(site.gapFirst(), LateAdoptions.OPEN_END),
+                site.gapFirst() > site.watermark()
+                        ? LateAdoptions.Gap.createWholeLog(LateAdoptions.OPEN_END)
+                        : new LateAdoptions.Gap(site.gapFirst(), LateAdoptions.OPEN_END),
                 site.lostBeforeMs());
         return flags.equals(NORMAL) ? NORMAL : flags;
     }

@@ -387,7 +387,9 @@ final class SiteTable {
         Certificate certificate = site.certificate;
         Coverage coverage = certificate.coverage();
         boolean isReachable = site.isReachable();
-        if (changedRecordRows.get(row) || isReachable == unreachableRows.get(row)) {
+        if (changedRecordRows.get(row)
+                || isReachable == unreachableRows.get(row)
+                || !site.findGap().equals(flags[row].gap())) {
             readRecord(site);
         }
         readPosition(site);
