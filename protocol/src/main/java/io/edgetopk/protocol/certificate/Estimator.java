@@ -173,7 +173,7 @@ final class Estimator {
         double dispersion = entry.dispersion();
         int sampleCount = entry.dispersionSampleCount();
         double tickCount = (double) elapsed / Math.max(1, draft.progressPerTick());
-        boolean hasStopped = Math.abs(count - entry.anchorCount() - Math.round(expired)) <= errorSum
+        boolean hasStopped = Math.abs(count - entry.anchorCount() - expired) <= errorSum + 0.5
                 && (slope == 0 || MIN_STOPPED_ERRORS * errorSum <= expected)
                 && (MIN_STOPPED_GROWTH_PER_EXPIRY * expired <= expected || (slope == 0 && !isSparse))
                 && (slope == 0 || expected >= MIN_STOPPED_EVENTS * dispersion || tickCount > MIN_STOPPED_TICKS);
