@@ -62,8 +62,8 @@ public record Limits(
         return new Limits(borderShare, capacity, holdCut, dormancyThreshold, newExpiryLevel, locatorBits, locatorMode);
     }
 
-    public Limits withoutHeldCut() {
-        return new Limits(borderShare, capacity, false, dormancyThreshold, expiryLevel, locatorBits, locatorMode);
+    public Limits withHeldCut(boolean holdsCut) {
+        return new Limits(borderShare, capacity, holdsCut, dormancyThreshold, expiryLevel, locatorBits, locatorMode);
     }
 
     /** Returns the most capacity that a watch list leaves free for the keys that wait to become dormant. */

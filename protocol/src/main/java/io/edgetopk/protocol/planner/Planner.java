@@ -66,7 +66,7 @@ public final class Planner {
     private static final double MIN_REFRESH_AGE = 0.5;
 
     /** The next tick's risk is noisy, and can fall again. So a new plan must save this multiple of its overhead in that tick. */
-    private static final double REPLAN_MARGIN = 1.5;
+    private static final double REPLAN_MARGIN = 1.25;
 
     /** With this many pairs expected to be unproved in the next tick, a plan is sent whatever it costs. */
     private static final double MAX_UNPROVED_PAIRS = 0.5;
@@ -237,8 +237,8 @@ public final class Planner {
     }
 
     /** Records a proof over the reachable sites that no {@link #update} may see, because a round is open. */
-    public void recordProof(long nowMs) {
-        borderPolicy.recordProof(nowMs);
+    public void recordProof() {
+        borderPolicy.recordProof();
     }
 
     private static double estimateUnprovedPairs(List<Forecast> forecasts, Map<Key, Target> watchList) {
@@ -300,7 +300,7 @@ public final class Planner {
     private void releaseCutIfStalled(PlannerInput input, boolean isStalled) {
         if (isStalled && targets.limits().holdCut() && !input.reachableResult().isProved()) {
             borderPolicy.recordStall(input);
-            targets = new Targets(targets.limits().withoutHeldCut(), targets.watchList(), targets.dormantRules());
+            targets = new Targets(targets.limits().withHeldCut(false), targets.watchList(), targets.dormantRules());
         }
     }
 
