@@ -27,7 +27,7 @@ public final class CertificateCodec {
         writer.writeUnsigned(certificate.progressPerTick());
         writer.writeUnsigned(certificate.planEpoch());
         PlanCodec.writeLimits(writer, certificate.limits());
-        DiffLayout.writeBacklog(writer, certificate.backlog(), Certificate.EMPTY, List.of());
+        BacklogCodec.writeBacklog(writer, certificate.backlog(), Certificate.EMPTY, List.of());
         writer.writeUnsigned(certificate.nextHandle());
         certificate.getEntryList().writeRows(writer);
     }
@@ -47,7 +47,7 @@ public final class CertificateCodec {
                 expiredShare,
                 reader.readUnsigned(),
                 PlanCodec.readLimits(reader),
-                DiffLayout.readBacklog(reader, Certificate.EMPTY, List.of()),
+                BacklogCodec.readBacklog(reader, Certificate.EMPTY, List.of()),
                 reader.readInt("nextHandle"),
                 EntryList.readRows(reader, keys, pool),
                 digest);

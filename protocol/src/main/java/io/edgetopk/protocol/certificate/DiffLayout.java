@@ -13,10 +13,8 @@ import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class DiffLayout {
     /** The first added key is expected to exceed the border by about this power of two less. */
     private static final int BORDER_EXCESS_BITS = 6;
-
-    /** The same for a raised border. */
-    private static final int RAISED_BORDER_BITS = 3;
 
     /** Indexes cluster among the largest keys, so the typical gap is the mean divided by this. */
     private static final long GAP_CLUSTERING = 3;
@@ -128,7 +123,7 @@ final class DiffLayout {
         List<Integer> evicted =
                 removed.isEmpty() ? List.of() : removed.stream().boxed().toList();
         List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
-        Backlog backlog = changesKeys ? readBacklog(reader, draft, added) : Backlog.NONE;
+        Backlog backlog = changesKeys ? BacklogCodec.readBacklog(reader, draft, added) : Backlog.NONE;
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
         if (changesKeys && reader.readBoolean()) {
@@ -172,7 +167,7 @@ final class DiffLayout {
         if (diff.changesKeys()) {
             writeIndexes(writer, diff.evictedIndexes(), step.draft().entries().size());
             writeAddedKeys(writer, diff.addedKeys(), step.draft());
-            writeBacklog(writer, diff.backlog(), step.draft(), diff.addedKeys());
+            BacklogCodec.writeBacklog(writer, diff.backlog(), step.draft(), diff.addedKeys());
             writeDormantKeys(writer, diff, step.draft());
             diff.addedKeys().forEach(added -> keys.add(added.key()));
         }
@@ -194,59 +189,6 @@ final class DiffLayout {
                 counts.add(index, codec.readCount(reader, entry), /* isDue= */ false);
             }
         }
-    }
-
-    /** A tie key that equals that of {@code base} takes one bit, and one of its keys or of {@code addedKeys} an index. */
-    static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base, List<AddedKey> addedKeys) {
-        writer.writeUnsigned(backlog.dormantExcess());
-        writer.writeBoolean(backlog.raisedBorder() > 0);
-        if (backlog.raisedBorder() > 0) {
-            long border = base.getPlannedBorder();
-            writer.writeSigned(backlog.raisedBorder() - border, DiffCodec.getOrder(border >> RAISED_BORDER_BITS));
-            boolean sameTieKey = Objects.equals(backlog.tieKey(), base.backlog().tieKey());
-            writer.writeBoolean(sameTieKey);
-            if (!sameTieKey) {
-                writer.writeNullable(backlog.tieKey(), tieKey -> {
-                    int index = listKnownKeys(base, addedKeys).indexOf(tieKey);
-                    writer.writeUnsigned(index + 1L);
-                    if (index < 0) {
-                        writer.writeKey(tieKey);
-                    }
-                });
-            }
-            writer.writeBoolean(backlog.growing());
-        }
-    }
-
-    static Backlog readBacklog(BitReader reader, Certificate base, List<AddedKey> addedKeys) {
-        long dormantExcess = reader.readUnsigned();
-        if (!reader.readBoolean()) {
-            return new Backlog(0, null, dormantExcess, false);
-        }
-        long border = base.getPlannedBorder();
-        long raisedBorder = checkRange(
-                "raisedBorder",
-                border + reader.readSigned(DiffCodec.getOrder(border >> RAISED_BORDER_BITS)),
-                1,
-                Coverage.MAX_PROGRESS);
-        Key tieKey = base.backlog().tieKey();
-        if (!reader.readBoolean()) {
-            tieKey = reader.readBoolean() ? readTieKey(reader, listKnownKeys(base, addedKeys)) : null;
-        }
-        return new Backlog(raisedBorder, tieKey, dormantExcess, reader.readBoolean());
-    }
-
-    private static Key readTieKey(BitReader reader, List<Key> knownKeys) {
-        int number = reader.readInt("tie key's number", 0, knownKeys.size());
-        return number == 0 ? reader.readName() : knownKeys.get(number - 1);
-    }
-
-    /** Returns the newest key first, since a tie key is the last that the site has sent. */
-    private static List<Key> listKnownKeys(Certificate base, List<AddedKey> addedKeys) {
-        List<Key> keys = new ArrayList<>(base.getKeys());
-        addedKeys.forEach(added -> keys.add(added.key()));
-        Collections.reverse(keys);
-        return keys;
     }
 
     private static void writeAddedKeys(BitWriter writer, List<AddedKey> addedKeys, Certificate draft) {

@@ -25,6 +25,25 @@ class DiffCodecTest {
                 .hasSize(encodeAndCheck(List.of(busy)).bytes().length + 80 / Byte.SIZE);
     }
 
+    @Test
+    void tieKeyIsNotSentAgain() {
+        Key key = Key.of("/video/3f9a1c07/segment-18273.ts");
+        Certificate draft = Certificate.EMPTY.advanceTo(Coverage.createAllTime(100), 0);
+        var diff = new CertificateDiff(
+                draft.coverage(),
+                0,
+                new Backlog(5, key, 0, false),
+                List.of(),
+                List.of(),
+                List.of(new CertificateDiff.AddedKey(key, 5, false)),
+                List.of(),
+                List.of());
+
+        assertThat(encodeAndCheck(List.of(new Step(Certificate.EMPTY, draft, diff, draft.apply(diff))))
+                        .bytes())
+                .hasSizeLessThan(10);
+    }
+
     /** Two rankings of each kind have the same events, and different plans. */
     @Test
     void decodesRandomDiffsTogether() {

@@ -15,6 +15,7 @@ class ExpiryEstimateTest {
 
     private Certificate certificate = Certificate.EMPTY.adopt(
             new Plan(false, new Limits(FixedPointRatio.ONE / 1500, 100, false), List.of(), List.of()));
+    private long eventWeight = 1;
     private long tick;
     private int reportedCount;
 
@@ -31,6 +32,18 @@ class ExpiryEstimateTest {
         }
 
         assertThat(reportedCount).isZero();
+    }
+
+    @Test
+    void risingKeyOfWeightsStopsAtOnce() {
+        eventWeight = 100_000;
+        addKey(450 * eventWeight, /* isRising= */ true);
+
+        for (long eventCount : new long[] {510, 610, 650, 650}) {
+            reportCount(eventCount * eventWeight);
+        }
+
+        assertThat(certificate.entries().get(0).slope()).isZero();
     }
 
     @Test
@@ -79,26 +92,34 @@ class ExpiryEstimateTest {
     }
 
     private Certificate createDraft() {
-        long progress = WINDOW_EVENTS + (tick + 1) * TICK_EVENTS;
+        long watermark = WINDOW_EVENTS + (tick + 1) * TICK_EVENTS;
         long paneCount = (tick + 1) / 2;
-        long total = progress - 2 * paneCount * TICK_EVENTS;
+        long total = (watermark - 2 * paneCount * TICK_EVENTS) * eventWeight;
+        long startMs = 2000 * paneCount;
         return certificate.advanceTo(
                 new Coverage(
                         1,
-                        progress,
-                        progress,
+                        watermark,
+                        watermark * eventWeight,
                         total,
+                        eventWeight > 1,
                         false,
-                        false,
-                        2000 * paneCount,
-                        2000 * paneCount + 62_000,
+                        startMs,
+                        startMs + 62_000,
                         List.of()),
-                TICK_EVENTS);
+                TICK_EVENTS * eventWeight);
     }
 
     private void apply(Certificate draft, List<IndexedCount> counts, List<AddedKey> addedKeys) {
         certificate = draft.apply(new CertificateDiff(
-                draft.coverage(), TICK_EVENTS, Backlog.NONE, List.of(), counts, addedKeys, List.of(), List.of()));
+                draft.coverage(),
+                draft.progressPerTick(),
+                Backlog.NONE,
+                List.of(),
+                counts,
+                addedKeys,
+                List.of(),
+                List.of()));
         tick++;
     }
 }
