@@ -252,10 +252,15 @@ public record Certificate(
     public boolean isCountDue(Entry entry) {
         if (!entry.isReported()) {
             return true;
-        } else if (entry.anchorProgress() == coverage.progress() || getRuleWidth(entry) > 0) {
+        } else if (entry.anchorProgress() == coverage.progress() || hasRuleWidth(entry)) {
             return false;
         }
         return expectsEvents(entry);
+    }
+
+    /** Returns true if {@link #getRuleWidth} is positive. A decoder asks for every entry, and most need no square root. */
+    private boolean hasRuleWidth(Entry entry) {
+        return hasGuard(entry) && ((entry.isWatched() && getGrowthPerTick(entry) >= 1) || getRuleWidth(entry) > 0);
     }
 
     private boolean expectsEvents(Entry entry) {
