@@ -325,7 +325,7 @@ paths:
   /v1/topk:
     get:
       operationId: getTopK
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get the ranking default. Each resource under /v1/rankings/default also exists under /v1/topk
       security: [{readToken: []}]
       parameters:
@@ -342,8 +342,9 @@ paths:
   /v1/rankings/{name}:
     get:
       operationId: getRanking
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get a ranking
+      description: A site answers with the exact ranking of its own events.
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/RankingName"
@@ -360,7 +361,7 @@ paths:
   /v1/rankings/{name}/current:
     get:
       operationId: getCurrentView
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Get the best exact answer that is fresh; scope says what it covers
       security: [{readToken: []}]
       parameters:
@@ -379,8 +380,9 @@ paths:
   /v1/rankings/{name}/current/stream:
     get:
       operationId: streamCurrentView
-      tags: [coordinator]
+      tags: [coordinator, site]
       summary: Stream new versions of the current view as server-sent events
+      description: A site has no `changes`, and ignores `Last-Event-ID`.
       security: [{readToken: []}]
       parameters:
         - $ref: "#/components/parameters/RankingName"
@@ -493,7 +495,7 @@ paths:
         - {name: at, in: query, schema: {type: string, format: date-time}}
         - name: period
           in: query
-          description: A time within the hour or day of a calendar ranking, or `last` for the last one that has ended.
+          description: A time within the period of a calendar ranking, or `last` for the last one that has ended.
           schema: {type: string}
         - {name: key, in: query, schema: {type: string}, example: /a}
         - {name: from, in: query, description: By default 24 hours before to., schema: {type: string, format: date-time}}
@@ -1263,7 +1265,7 @@ components:
         separator: {type: string, default: ""}
         where: {type: array, items: {type: string}, description: "Conditions that must all hold, each a field, an operator and a value: = != < <= > >=, ^= for a prefix, $= for a suffix, *= for a substring, their negations !^= !$= !*=, and 'in' or 'not in' with a list of texts and networks."}
         weight: {type: string}
-        window: {type: string, default: all}
+        window: {type: string, default: all, description: "all; a duration from 10s to 7d; or the calendar period hour, day, week (from Monday) or month."}
         step: {type: string}
         time_zone: {type: string}
         grace: {type: string, default: 1m, description: From 0s to 1d. How long after a calendar period its events still count in its final answer.}

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,12 @@ public final class Verifier {
             Comparator.comparingLong(Bounds::estimate).reversed();
     private final DormantKeys dormantKeys;
     private final CertificateTable table;
+    private final KeyBounds.Buffers buffers = new KeyBounds.Buffers();
 
     /** The sums of the current verification. */
     private EntrySums sums;
+
+    private int keyCount;
 
     /** In that verification, the best position that a key can have if no site tracks it. */
     private Position untracked = new Position(0, null);
@@ -65,6 +69,11 @@ public final class Verifier {
         table.listSiteIds().forEach(siteId -> putCertificate(siteId, next.getOrDefault(siteId, Certificate.EMPTY)));
         next.forEach(this::putCertificate);
         selectSites(next.keySet(), List.of());
+    }
+
+    /** Does most of the next verification's work, in tasks that {@code runner} may run in parallel. It changes no result. */
+    public void updateSums(Consumer<List<Runnable>> runner) {
+        table.updateSums(runner);
     }
 
     public boolean hasDormantKeys() {
@@ -103,6 +112,7 @@ public final class Verifier {
             boolean includesUnreachable, DormantKeys offsets, int k, boolean requireExactCounts) {
         List<CertificateTable.Site> sites = table.getSelectedSites(includesUnreachable);
         sums = table.computeSums(includesUnreachable);
+        keyCount = sums.countKeys();
         untracked = new Position(0, null);
         boolean limitReached = sums.hasKeyAbove(MAX_KEY_SUM);
         // Unlike the limit, this ends when the sites have sent their largest keys.
@@ -116,9 +126,9 @@ public final class Verifier {
         }
         if (limitReached || areBordersTooHigh) {
             return new VerificationResult(
-                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, sums.countKeys(), limitReached);
+                    k, List.of(), /* borderProved= */ false, Set.of(), 0, null, keyCount, limitReached);
         }
-        KeyBounds keys = new KeyBounds(sites, sums, offsets, untracked.count(), k);
+        KeyBounds keys = new KeyBounds(sites, sums, offsets, untracked.count(), k, buffers);
         List<Bounds> leaders = keys.findLeaders(k);
         int aboveBorderCount = (int) leaders.stream()
                 .filter(bounds -> precedesUntracked(bounds.estimate(), bounds))
@@ -129,8 +139,7 @@ public final class Verifier {
         VerificationResult aboveBorder = aboveBorderCount == 0
                 ? null
                 : verifyOrder(keys, leaders.subList(0, aboveBorderCount), aboveBorderCount, requireExactCounts);
-        return new VerificationResult(
-                k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, sums.countKeys(), false);
+        return new VerificationResult(k, leaders, /* borderProved= */ false, Set.of(), 0, aboveBorder, keyCount, false);
     }
 
     private void addBorder(long border, @Nullable Key tieKey) {
@@ -192,7 +201,7 @@ public final class Verifier {
         int prefixLength =
                 unproved.isEmpty() ? rankCount : findPrefixLength(candidates, rankCount, threshold, requireExactCounts);
         return new VerificationResult(
-                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, sums.countKeys(), false);
+                k, candidates, /* borderProved= */ true, unproved, prefixLength, null, keyCount, false);
     }
 
     /**

@@ -10,7 +10,6 @@ import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
-import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
@@ -44,7 +44,7 @@ final class PlanDispatcher {
         }
     }
 
-    /** One site's plans for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
+    /** One site's first plans or those for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
     private static final class SitePlans implements Runnable {
         final Session session;
         final Output output = Output.create();
@@ -52,10 +52,12 @@ final class PlanDispatcher {
         final BitSet planned = new BitSet();
 
         final BitSet incomplete = new BitSet();
+        private final List<Runnable> firstPlanTasks;
         private final List<PlannerRun> runs;
         private final long nowMs;
 
-        SitePlans(Session session, List<PlannerRun> runs, long nowMs) {
+        SitePlans(Session session, List<Runnable> firstPlanTasks, List<PlannerRun> runs, long nowMs) {
+            this.firstPlanTasks = firstPlanTasks;
             this.session = session;
             this.runs = runs;
             this.nowMs = nowMs;
@@ -63,6 +65,7 @@ final class PlanDispatcher {
 
         @Override
         public void run() {
+            firstPlanTasks.forEach(Runnable::run);
             for (int index = 0; index < runs.size(); index++) {
                 RankingLeader ranking = runs.get(index).ranking;
                 if (session.hasRanking(ranking.state.id)) {
@@ -159,7 +162,8 @@ final class PlanDispatcher {
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
-    void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
+    void handleCommitted(
+            List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs, long readUntilMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = false;
@@ -168,15 +172,13 @@ final class PlanDispatcher {
                 Session session = sessions.get(certify.siteId());
                 for (NextCertificate next : certify.certificates()) {
                     certifiedIds.add(next.rankingId());
-                    RankingState ranking = registry.find(next.rankingId());
-                    if (session != null && ranking != null) {
-                        session.handleCommitted(ranking);
-                        if (session.hasRanking(ranking.id)) {
-                            getRanking(ranking.id)
-                                    .handleCommitted(
-                                            certify.siteId(),
-                                            session.getPlanStream(ranking.id).countCommittedReport());
+                    RankingLeader ranking = rankings.get(next.rankingId());
+                    if (session != null && ranking != null && session.hasRanking(next.rankingId())) {
+                        PlanStream stream = session.getPlanStream(next.rankingId());
+                        if (!next.adoptedPlans().isEmpty()) {
+                            stream.handleCommitted(ranking.state.getSite(certify.siteId()));
                         }
+                        ranking.handleCommitted(certify.siteId(), stream.countCommittedReport());
                     }
                 }
             } else {
@@ -193,7 +195,9 @@ final class PlanDispatcher {
             ranking.planner.handleCommitted();
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
+            if (!awaitsFirstSession
+                    && !batcher.hasBacklog()
+                    && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
                 if (ranking.planner.canKeepInheritedRules()
                         && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
                     ranking.markChanged();
@@ -228,14 +232,15 @@ final class PlanDispatcher {
                     .map(ranking -> requestFirstReport(session, ranking, nowMs))
                     .toList());
         }
-        runner.runAll(planTasks.stream()
-                .<Runnable>map(tasks -> () -> tasks.forEach(Runnable::run))
-                .toList());
+        runSiteTasks(
+                IntStream.range(0, sessions.size())
+                        .mapToObj(index -> new SitePlans(sessions.get(index), planTasks.get(index), List.of(), nowMs))
+                        .toList(),
+                output);
         for (Session session : sessions) {
             rankings.values().stream()
                     .filter(ranking -> session.hasRanking(ranking.state.id))
                     .forEach(ranking -> recordIncompletePlan(session, ranking));
-            sendDuePlans(session, nowMs, output);
             awaitReports(session, nowMs);
         }
     }
@@ -259,7 +264,11 @@ final class PlanDispatcher {
             List<Session> waiting = List.copyOf(sendingSessions);
             sendingSessions.clear();
             nextSendMs = Long.MAX_VALUE;
-            waiting.forEach(session -> sendDuePlans(session, nowMs, output));
+            runSiteTasks(
+                    waiting.stream()
+                            .map(session -> new SitePlans(session, List.of(), List.of(), nowMs))
+                            .toList(),
+                    output);
         }
     }
 
@@ -281,7 +290,8 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
                     entry.id(),
-                    id -> new RankingLeader(registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry)));
+                    id -> new RankingLeader(
+                            registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry, runner)));
         }
     }
 
@@ -357,13 +367,9 @@ final class PlanDispatcher {
             return;
         }
         List<SitePlans> sites = sessions.stream()
-                .map(session -> new SitePlans(session, runs, nowMs))
+                .map(session -> new SitePlans(session, List.of(), runs, nowMs))
                 .toList();
-        runner.runAll(List.copyOf(sites));
-        for (SitePlans site : sites) {
-            output.addAll(site.output);
-            scheduleWaitingPlans(site.session);
-        }
+        runSiteTasks(sites, output);
         for (int index = 0; index < runs.size(); index++) {
             List<Session> receivers = new ArrayList<>();
             boolean isIncomplete = false;
@@ -375,6 +381,14 @@ final class PlanDispatcher {
             }
             runs.get(index).ranking.hasIncompletePlans = isIncomplete;
             recordPlans(runs.get(index), receivers, nowMs);
+        }
+    }
+
+    private void runSiteTasks(List<SitePlans> sites, Output output) {
+        runner.runAll(List.copyOf(sites));
+        for (SitePlans site : sites) {
+            output.addAll(site.output);
+            scheduleWaitingPlans(site.session);
         }
     }
 
