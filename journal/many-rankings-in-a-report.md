@@ -91,3 +91,31 @@ Rejected by arithmetic: stating each pane's count when it closes makes its expir
 | Filling frames greedily, not by halving | 0 to 0.1 of 4 frames a second, and 1 of 12 with 100 rankings |
 | Golomb codes for the gaps of indexes | 0.2 bits of 6.2. Uniform indexes need 5.7 |
 | No tie key while keys are only deferred | Not separable from the noise |
+
+## Result
+
+With the quantized counts, the model of names and the fewer packets of the same release. IP bytes/s a site, one run each.
+
+| | before | after | target |
+|---|---|---|---|
+| `rankings-32`, 12 sites | 2,495 | 1,816 | 1,900 |
+| `six`, 20 sites | 447 | 419 | 340 |
+| `four-windows` against `one-window`, 12 sites | 529 / 400 = 1.32 | 430 / 337 = 1.27 | |
+| The same on real processes (`benchmarks/kernel-counters SCENARIO 3 60`) | 467 / 322 = 1.45 | 395 / 252 = 1.57 | 1.5 |
+
+The real ratio rose because one window fell by more than four did. That run starts empty, so its 10-minute and 1-hour windows are 2 to 3 minutes
+old and as contested as the 2-minute one. An earlier figure of 2.3 could not be reproduced.
+
+`rankings-32` still has 537 for counts at an expiry, 430 for other counts, 187 for names, 171 for repairs and 268 for packets. Its longest delay was 2.11 s in this run, against 1.92.
+These changes give `six` about 12: it has few rankings, and three of its four projections have only one.
+
+### CPU time
+
+A scratch program coded eight windows of 330 entries, 130 of them exact or narrowly guarded, on a busy machine. The figures are the thread's CPU time
+in ns an entry: the range of three runs' best passes.
+
+| | encode eight | decode eight | encode one | decode one |
+|---|---|---|---|---|
+| Before | 28 to 31 | 48 to 55 | 28 to 30 | 48 to 50 |
+| With these changes and quantized counts | 32 to 35 | 58 to 59 | 26 to 27 | 53 to 54 |
+| And no square root to find that a guarded count is not due | 33 to 35 | 52 to 55 | 26 to 28 | 46 to 48 |
