@@ -3,7 +3,6 @@ package io.edgetopk.protocol.certificate;
 import io.edgetopk.protocol.codec.Distributions;
 import io.edgetopk.protocol.codec.FrequencyTable;
 import io.edgetopk.protocol.codec.RangeCoder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -22,11 +21,11 @@ final class DueCountCoder {
 
     /** Codes the due counts of a report's diffs, and passes the index of each to {@code onCoded}. A decoder sets the counts. */
     void codeReport(RangeCoder coder, List<DiffLayout> layouts, IntConsumer onCoded) {
-        IntArrayList order = computeOrder(layouts);
+        int[] order = computeOrder(layouts);
         shared.clear();
-        for (int position = 0; position < order.size(); position++) {
-            DiffLayout layout = layouts.get(order.getInt(position));
-            DiffLayout next = position + 1 < order.size() ? layouts.get(order.getInt(position + 1)) : null;
+        for (int position = 0; position < order.length; position++) {
+            DiffLayout layout = layouts.get(order[position]);
+            DiffLayout next = position + 1 < order.length ? layouts.get(order[position + 1]) : null;
             if (next != null && SharedIncrements.coversSimilarEvents(layout, next)) {
                 codeCounts(coder, layout, /* statesIncrements= */ layout.draft.expiredShare() == 0);
                 shared.scale((double) next.getNewEvents().weight()
@@ -35,23 +34,30 @@ final class DueCountCoder {
                 codeCounts(coder, layout, /* statesIncrements= */ false);
                 shared.clear();
             }
-            onCoded.accept(order.getInt(position));
+            onCoded.accept(order[position]);
         }
     }
 
-    /** Among adjacent diffs that add the same weight, those in which nothing expires come first, because they state the increments. */
-    private static IntArrayList computeOrder(List<DiffLayout> layouts) {
-        IntArrayList order = new IntArrayList(layouts.size());
-        IntArrayList expiring = new IntArrayList();
-        for (int index = 0; index < layouts.size(); index++) {
+    /**
+     * Among adjacent diffs that add the same weight, those in which nothing expires come first, because they state the increments.
+     * Copying from a list that can be empty crashes the optimizing compiler of JDK 17 here (journal/bugs/compiler-crash-in-report-coding.md).
+     */
+    private static int[] computeOrder(List<DiffLayout> layouts) {
+        int[] order = new int[layouts.size()];
+        int expiringCount = 0;
+        for (int index = 0; index < order.length; index++) {
             DiffLayout layout = layouts.get(index);
-            (layout.draft.expiredShare() > 0 ? expiring : order).add(index);
-            if (index + 1 == layouts.size()
-                    || layouts.get(index + 1).getNewEvents().weight()
+            if (index > 0
+                    && layouts.get(index - 1).getNewEvents().weight()
                             != layout.getNewEvents().weight()) {
-                order.addAll(expiring);
-                expiring.clear();
+                expiringCount = 0;
             }
+            expiringCount += layout.draft.expiredShare() > 0 ? 1 : 0;
+            int position = layout.draft.expiredShare() > 0 ? index : index - expiringCount;
+            for (int later = index; later > position; later--) {
+                order[later] = order[later - 1];
+            }
+            order[position] = index;
         }
         return order;
     }
