@@ -37,3 +37,6 @@ still falling. Every run counted exactly the produced records. The process has 2
 The first profile had elliptic-curve arithmetic near its top: the JDK keeps five idle connections, so with eight concurrent requests some repeated their TLS
 handshake in every round. `http.maxConnections` is now 16. Most of the rest is Kafka's client, which allocates a buffer and an object for each compressed
 record. Avoiding that means parsing its batches here, which is not worth the risk.
+
+A backlog in 200 partitions first took 565 MB, and failed with a heap of 96 MB. Kafka delivers a backlog partition by partition, and each kept the buffer of its
+largest batch until its next one. Every round now trims all buffers.

@@ -24,3 +24,20 @@ Three details came from the store's source and from the tests:
 - With flat traffic on disk, a query returned k keys that tied with unseen ones, and never scanned, because it was full. The answer stayed a prefix. A second query with a larger limit now starts the scan.
 
 Without a session no report seals a cut, so after 3 s the site seals its own. Earlier, it would replace the cut from which a failover continues.
+
+## Measured
+
+One coordinator and one site with HTTPS, `--memory-limit 128MiB` and `edgetopk load --rate 200000 --duration 60s`, on `default` and a window of 30 s. Everything
+shared three cores of a busy machine. The reader asked for both rankings five times a second. Two alternating runs of `cdn`, with 7 million entries on disk:
+
+| | With the reader | Without |
+|---|---|---|
+| Acknowledgement, p99 | 31 and 27 ms | 27 and 27 ms |
+| Longest delay to the coordinator's answer | 1,363 and 1,315 ms | 1,327 and 1,303 ms |
+| The site's CPU time | 50 and 48 s | 44 and 43 s |
+
+The searches took 0.07 s of that, 1 ms each. In the second pair the writer, the reports and the compiler each took 5 to 14% more too; the reader's own load on the same cores is
+the likely cause, which was not tested. A read took 1.6 ms at the median, and the first up to 0.26 s. All 158 answers that had the watermark of a coordinator's answer agreed with it.
+
+With `flat`, one run each, the coordinator's answer was blocked for the whole minute with or without the reader. The site gave a prefix 3 times and 503 17 times.
+The acknowledgements' p99 was 565 ms with the reader and 179 ms without, on saturated cores.

@@ -36,6 +36,8 @@ class ShipKafkaIT {
     private final Map<String, Integer> counts = new ConcurrentHashMap<>();
     private final List<ProgramRun> shippers = new ArrayList<>();
 
+    private List<String> javaOptions = List.of();
+
     @TempDir
     private Path directory;
 
@@ -120,6 +122,30 @@ class ShipKafkaIT {
         }
     }
 
+    /** The partitions have more bytes together than the heap. */
+    @Test
+    void shipsABacklogOfManyPartitionsInASmallHeap() throws Exception {
+        int partitionCount = 100;
+        int recordCount = 1000;
+        String key = "k".repeat(1000);
+        broker.createTopic("backlog", partitionCount);
+        try (KafkaProducer<String, String> producer =
+                broker.createProducer(Map.of("compression.type", "lz4", "batch.size", 1 << 17))) {
+            for (int index = 0; index < partitionCount * recordCount; index++) {
+                var unused = producer.send(new ProducerRecord<>("backlog", index / recordCount, null, key));
+            }
+        }
+        try (var cluster = new TestCluster(directory, 1, 1, 0)) {
+            javaOptions = List.of("-Xmx96m", "-XX:+UseSerialGC", "-XX:+ExitOnOutOfMemoryError");
+            ProgramRun shipper = startShipper(cluster, "backlog");
+
+            awaitCondition()
+                    .until(() -> !shipper.getProcess().isAlive()
+                            || cluster.getWatermark("s1") == partitionCount * recordCount);
+            assertThat(shipper.getProcess().isAlive()).as(shipper.readStdout()).isTrue();
+        }
+    }
+
     @Test
     void dryRunShowsKeysAndAMissingTopicIsAnError() throws Exception {
         broker.createTopic("sample", PARTITION_COUNT);
@@ -149,8 +175,10 @@ class ShipKafkaIT {
                 topic,
                 "--kafka-config",
                 config);
-        shippers.add(ProgramRun.startEdgetopk(
-                directory, Stream.concat(arguments, Stream.of(options)).toArray()));
+        ProcessBuilder command = ProgramRun.createEdgetopkCommand(
+                Stream.concat(arguments, Stream.of(options)).toArray());
+        command.command().addAll(1, javaOptions);
+        shippers.add(new ProgramRun(command, directory));
         return shippers.get(shippers.size() - 1);
     }
 

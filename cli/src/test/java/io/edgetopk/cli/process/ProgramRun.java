@@ -41,7 +41,7 @@ public final class ProgramRun implements AutoCloseable {
         return new ProgramRun(createEdgetopkCommand(arguments), directory);
     }
 
-    static ProcessBuilder createEdgetopkCommand(Object... arguments) {
+    public static ProcessBuilder createEdgetopkCommand(Object... arguments) {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         var command = new ArrayList<>(List.of(java));
         Arrays.stream(System.getenv().getOrDefault(JAVA_OPTIONS, "").split(" "))

@@ -83,6 +83,11 @@ final class KafkaPartition {
         readOffset = offset + 1;
     }
 
+    /** Frees the memory that the added records use little of. A backlog fills the partitions in turn, and each would keep its largest batch. */
+    void trimBuffer() {
+        lines = lines.length > 4 * size ? Arrays.copyOf(lines, 2 * size) : lines;
+    }
+
     /** Returns the added records. A line's number is its offset, unless the offsets have gaps or a value has several lines. */
     Batch createBatch(LogFormat format) {
         return new Batch(
@@ -118,7 +123,6 @@ final class KafkaPartition {
         } finally {
             statistics.addPendingLines(-recordCount);
         }
-        lines = lines.length > 8 * size ? new byte[2 * size] : lines;
         size = 0;
         recordCount = 0;
     }

@@ -227,6 +227,7 @@ final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
 
     /** Sends the records of all partitions, and waits for the site. */
     private void sendRound() throws IOException {
+        partitions.values().forEach(KafkaPartition::trimBuffer);
         List<KafkaPartition> due = partitions.values().stream()
                 .filter(partition -> partition.getSize() > 0)
                 .toList();
