@@ -159,10 +159,7 @@ final class CertificateEditor {
             predecessor = Rule.NO_PREDECESSOR;
             slack = 0;
         }
-        Entry entry = editEntries().get(index);
-        entry.setRule(rule.guard(), predecessor, slack);
-        // A rounded count must be reported again if a round asks for it at the same cut.
-        entry.setDetails(entry.expiryShare(), 0);
+        editEntries().get(index).setRule(rule.guard(), predecessor, slack);
         long extended = Estimator.extendDigest(Estimator.extendDigest(digest, index), rule.guard());
         return Estimator.extendDigest(Estimator.extendDigest(extended, predecessor), slack);
     }
@@ -223,9 +220,16 @@ final class CertificateEditor {
     /** Returns a mutable map with the handle of each of {@code keys}, which is {@link #NO_HANDLE} without an entry. */
     private Map<Key, Integer> findHandles(List<Key> keys) {
         Map<Key, Integer> handles = new HashMap<>();
-        keys.forEach(key -> handles.put(key, NO_HANDLE));
+        // A bit for each hash code spares most entries the lookup.
+        long[] filter = new long[Integer.highestOneBit(keys.size() | 1)];
+        for (Key key : keys) {
+            handles.put(key, NO_HANDLE);
+            filter[key.hashCode() >>> 6 & (filter.length - 1)] |= 1L << key.hashCode();
+        }
         for (int index = 0; !keys.isEmpty() && index < entries.size(); index++) {
-            if (handles.containsKey(entries.getKey(index))) {
+            int hash = entries.getKey(index).hashCode();
+            if ((filter[hash >>> 6 & (filter.length - 1)] & 1L << hash) != 0
+                    && handles.containsKey(entries.getKey(index))) {
                 handles.put(entries.getKey(index), entries.get(index).handle());
             }
         }

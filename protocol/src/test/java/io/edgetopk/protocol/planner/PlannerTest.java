@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
     private static final int K = 3;
 
-    private final Planner planner = new Planner();
+    private final Planner planner = new Planner(tasks -> tasks.forEach(Runnable::run));
     private final DormantKeys dormantKeys = new DormantKeys();
     private final Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
     private final List<Site> sites = List.of(new Site("s0"), new Site("s1"), new Site("s2"));
@@ -126,10 +126,11 @@ class PlannerTest {
 
     @Test
     void surpriseTakesOneRoundThatSkipsTheExactSite() {
-        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 3000));
+        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 30, "d", 30));
+        assertThat(List.of(getTarget("c"), getTarget("d"))).allMatch(target -> target.guard() == SlackLevel.EXACT);
         roundCount = 0;
         sites.forEach(site -> site.planCount = 0);
-        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 5000);
+        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 50);
         runTicks(1, Map.of());
         assertThat(roundCount).isOne();
         assertThat(getTarget("new").guard()).isEqualTo(SlackLevel.EXACT);
@@ -192,7 +193,8 @@ class PlannerTest {
                 maxCapacity,
                 0,
                 true,
-                Set.of(),
+                Map.of(),
+                1,
                 1500,
                 nowMs));
         boolean isChanged = !decision.targets().equals(targets);
@@ -204,8 +206,7 @@ class PlannerTest {
                     ? decision.unprovedKeys().isEmpty()
                             || !builder.isExactFor(site.certificate, decision.unprovedKeys())
                     : isChanged) {
-                site.addPlan(builder.computeDelta(
-                                site.certificate, decision.urgent(), decision.unprovedKeys(), Integer.MAX_VALUE)
+                site.addPlan(builder.computeDelta(site.certificate, decision.urgent(), Integer.MAX_VALUE)
                         .plan());
             }
         }

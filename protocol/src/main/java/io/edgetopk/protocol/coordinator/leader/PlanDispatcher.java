@@ -10,7 +10,6 @@ import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Update;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
-import io.edgetopk.protocol.coordinator.state.RankingState;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs each ranking's planner when its state has changed, and sends the plans of all rankings in one frame a site. */
 final class PlanDispatcher {
@@ -44,7 +44,7 @@ final class PlanDispatcher {
         }
     }
 
-    /** One site's plans for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
+    /** One site's first plans or those for the decisions of {@code runs}, and their frames. It touches only that site's session, on any thread. */
     private static final class SitePlans implements Runnable {
         final Session session;
         final Output output = Output.create();
@@ -52,10 +52,12 @@ final class PlanDispatcher {
         final BitSet planned = new BitSet();
 
         final BitSet incomplete = new BitSet();
+        private final List<Runnable> firstPlanTasks;
         private final List<PlannerRun> runs;
         private final long nowMs;
 
-        SitePlans(Session session, List<PlannerRun> runs, long nowMs) {
+        SitePlans(Session session, List<Runnable> firstPlanTasks, List<PlannerRun> runs, long nowMs) {
+            this.firstPlanTasks = firstPlanTasks;
             this.session = session;
             this.runs = runs;
             this.nowMs = nowMs;
@@ -63,6 +65,7 @@ final class PlanDispatcher {
 
         @Override
         public void run() {
+            firstPlanTasks.forEach(Runnable::run);
             for (int index = 0; index < runs.size(); index++) {
                 RankingLeader ranking = runs.get(index).ranking;
                 if (session.hasRanking(ranking.state.id)) {
@@ -119,9 +122,11 @@ final class PlanDispatcher {
     /** Returns by when a ranking's part of a report should be verified. */
     long handleReport(Session session, int rankingId, boolean isCurrentTick, boolean isExtraCut, long nowMs) {
         RankingLeader ranking = getRanking(rankingId);
-        boolean isReply = !session.getPlanStream(rankingId).hasUnansweredUrgentPlan();
-        long dueMs = ranking.handleReport(session.getSiteId(), isReply, isCurrentTick, schedule, nowMs);
-        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), schedule, nowMs) : dueMs;
+        PlanStream stream = session.getPlanStream(rankingId);
+        long number = stream.countReport();
+        long dueMs = ranking.handleReport(
+                session.getSiteId(), number, !stream.hasUnansweredUrgentPlan(), isCurrentTick, schedule, nowMs);
+        return isExtraCut ? ranking.handleExtraCut(session.getSiteId(), number, schedule, nowMs) : dueMs;
     }
 
     private RankingLeader getRanking(int rankingId) {
@@ -148,7 +153,7 @@ final class PlanDispatcher {
             }
             sendDuePlans(session, nowMs, output);
         }
-        started.forEach(ranking -> startRound(ranking, sessions, nowMs));
+        started.forEach(ranking -> startRound(ranking, sessions, /* isResolution= */ false, nowMs));
     }
 
     void endSession(Session session) {
@@ -157,7 +162,8 @@ final class PlanDispatcher {
     }
 
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
-    void handleCommitted(List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs) {
+    void handleCommitted(
+            List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs, long readUntilMs) {
         followCatalog();
         Set<Integer> certifiedIds = new HashSet<>();
         boolean changesAll = false;
@@ -166,9 +172,13 @@ final class PlanDispatcher {
                 Session session = sessions.get(certify.siteId());
                 for (NextCertificate next : certify.certificates()) {
                     certifiedIds.add(next.rankingId());
-                    RankingState ranking = registry.find(next.rankingId());
-                    if (session != null && ranking != null) {
-                        session.handleCommitted(ranking);
+                    RankingLeader ranking = rankings.get(next.rankingId());
+                    if (session != null && ranking != null && session.hasRanking(next.rankingId())) {
+                        PlanStream stream = session.getPlanStream(next.rankingId());
+                        if (!next.adoptedPlans().isEmpty()) {
+                            stream.handleCommitted(ranking.state.getSite(certify.siteId()));
+                        }
+                        ranking.handleCommitted(certify.siteId(), stream.countCommittedReport());
                     }
                 }
             } else {
@@ -182,10 +192,12 @@ final class PlanDispatcher {
                             && (ranking.hasIncompletePlans || !ranking.planner.canIgnoreReports(nowMs)))) {
                 ranking.markChanged();
             }
-            ranking.planner.handleCommitted(nowMs);
+            ranking.planner.handleCommitted();
             boolean awaitsFirstSession =
                     !ranking.planner.hasTargets() && (sessions.isEmpty() || ranking.hasLostAllSites());
-            if (!awaitsFirstSession && ranking.takePlannerRun(batcher, rankings.size(), nowMs)) {
+            if (!awaitsFirstSession
+                    && !batcher.hasBacklog()
+                    && ranking.takePlannerRun(batcher, rankings.size(), readUntilMs)) {
                 if (ranking.planner.canKeepInheritedRules()
                         && !tryReserveFirstPlans(ranking.state.sites.size(), nowMs)) {
                     ranking.markChanged();
@@ -220,14 +232,15 @@ final class PlanDispatcher {
                     .map(ranking -> requestFirstReport(session, ranking, nowMs))
                     .toList());
         }
-        runner.runAll(planTasks.stream()
-                .<Runnable>map(tasks -> () -> tasks.forEach(Runnable::run))
-                .toList());
+        runSiteTasks(
+                IntStream.range(0, sessions.size())
+                        .mapToObj(index -> new SitePlans(sessions.get(index), planTasks.get(index), List.of(), nowMs))
+                        .toList(),
+                output);
         for (Session session : sessions) {
             rankings.values().stream()
                     .filter(ranking -> session.hasRanking(ranking.state.id))
                     .forEach(ranking -> recordIncompletePlan(session, ranking));
-            sendDuePlans(session, nowMs, output);
             awaitReports(session, nowMs);
         }
     }
@@ -251,7 +264,11 @@ final class PlanDispatcher {
             List<Session> waiting = List.copyOf(sendingSessions);
             sendingSessions.clear();
             nextSendMs = Long.MAX_VALUE;
-            waiting.forEach(session -> sendDuePlans(session, nowMs, output));
+            runSiteTasks(
+                    waiting.stream()
+                            .map(session -> new SitePlans(session, List.of(), List.of(), nowMs))
+                            .toList(),
+                    output);
         }
     }
 
@@ -273,7 +290,8 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             rankings.computeIfAbsent(
                     entry.id(),
-                    id -> new RankingLeader(registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry)));
+                    id -> new RankingLeader(
+                            registry.get(id), entry.isInternal(), new RankingPlanner(registry, entry, runner)));
         }
     }
 
@@ -301,7 +319,7 @@ final class PlanDispatcher {
                     .filter(candidate -> candidate.id() == ranking.state.id)
                     .findFirst()
                     .orElseThrow();
-            ranking.planner.update(registry.getSettings(entry), Set.of(), schedule.getTickMs(), nowMs);
+            ranking.planner.update(registry.getSettings(entry), Map.of(), schedule.getTickMs(), nowMs);
         }
         RankingPlanner.Decision decision = ranking.planner.getFirstDecision(isUrgent);
         return () -> {
@@ -323,14 +341,14 @@ final class PlanDispatcher {
         for (RankingCatalog.Entry entry : registry.getCatalog().entries()) {
             if (dueRankingIds.contains(entry.id())) {
                 PlannerRun run = new PlannerRun(getRanking(entry.id()));
-                Set<Key> sharedKeys = findSharedKeys(entry);
+                Map<Key, Integer> sharedLevels = findSharedLevels(entry);
                 runs.add(run);
                 updates.add(() -> {
                     WireAccounting.selectRanking(entry.id());
                     RankingPlanner planner = run.ranking.planner;
                     run.decision = planner.findInheritedRound(nowMs)
                             .orElseGet(() -> planner.update(
-                                    registry.getSettings(entry), sharedKeys, schedule.getTickMs(), nowMs));
+                                    registry.getSettings(entry), sharedLevels, schedule.getTickMs(), nowMs));
                 });
             }
         }
@@ -349,13 +367,9 @@ final class PlanDispatcher {
             return;
         }
         List<SitePlans> sites = sessions.stream()
-                .map(session -> new SitePlans(session, runs, nowMs))
+                .map(session -> new SitePlans(session, List.of(), runs, nowMs))
                 .toList();
-        runner.runAll(List.copyOf(sites));
-        for (SitePlans site : sites) {
-            output.addAll(site.output);
-            scheduleWaitingPlans(site.session);
-        }
+        runSiteTasks(sites, output);
         for (int index = 0; index < runs.size(); index++) {
             List<Session> receivers = new ArrayList<>();
             boolean isIncomplete = false;
@@ -370,18 +384,27 @@ final class PlanDispatcher {
         }
     }
 
+    private void runSiteTasks(List<SitePlans> sites, Output output) {
+        runner.runAll(List.copyOf(sites));
+        for (SitePlans site : sites) {
+            output.addAll(site.output);
+            scheduleWaitingPlans(site.session);
+        }
+    }
+
     /**
-     * Returns the keys that are exact in the rankings that count the same events in a shorter window. Those need the most
+     * Returns the levels of the keys that are due in the rankings that count the same events in a shorter window. Those need the most
      * exact keys, and a fixed order keeps two rankings from each relying on the other.
      */
-    private Set<Key> findSharedKeys(RankingCatalog.Entry entry) {
+    private Map<Key, Integer> findSharedLevels(RankingCatalog.Entry entry) {
         RankingDefinition definition = entry.definition();
         return registry.getCatalog().entries().stream()
                 .filter(other -> other.definition().projection().equals(definition.projection())
                         && other.definition().siteLabels().equals(definition.siteLabels())
                         && getLengthMs(other.definition().window()) < getLengthMs(definition.window()))
-                .flatMap(other -> getRanking(other.id()).planner.getTargets().findExactKeys())
-                .collect(Collectors.toSet());
+                .flatMap(other -> getRanking(other.id()).planner.getTargets().findDueTargets())
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, target -> target.getValue().guard(), Math::min));
     }
 
     private static long getLengthMs(Window window) {
@@ -393,18 +416,19 @@ final class PlanDispatcher {
         if (!receivers.isEmpty() && run.decision.isUrgent()) {
             receivers.forEach(session -> awaitReport(run.ranking, session, nowMs));
             roundCount++;
-            startRound(run.ranking, receivers, nowMs);
+            startRound(run.ranking, receivers, /* isResolution= */ true, nowMs);
         } else if (!receivers.isEmpty()) {
             planCount++;
         }
     }
 
-    private void startRound(RankingLeader ranking, Collection<Session> sessions, long startMs) {
+    private void startRound(RankingLeader ranking, Collection<Session> sessions, boolean isResolution, long startMs) {
         ranking.startRound(
                 sessions.stream()
                         .filter(session -> canReport(ranking, session))
                         .map(Session::getSiteId)
                         .toList(),
+                isResolution,
                 startMs + schedule.getReportTimeoutMs());
     }
 

@@ -7,6 +7,7 @@ import io.edgetopk.protocol.certificate.SlackLevel;
 import io.edgetopk.protocol.certificate.VerificationResult;
 import io.edgetopk.protocol.certificate.Verifier;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.state.Publication;
 import io.edgetopk.protocol.coordinator.state.RankedSite;
 import io.edgetopk.protocol.coordinator.state.RankingRegistry;
@@ -53,7 +54,7 @@ final class RankingPlanner {
     private final RankingRegistry registry;
     private final RankingState ranking;
     private final boolean hasPeriods;
-    private final Planner planner = new Planner();
+    private final Planner planner;
     private final NamingPolicy naming = new NamingPolicy();
     private PlanBuilder builder;
     private @Nullable PlannerInput latestInput;
@@ -67,7 +68,8 @@ final class RankingPlanner {
     private @Nullable Decision inheritedRound;
     private long inheritedUntilMs = Long.MAX_VALUE;
 
-    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry) {
+    RankingPlanner(RankingRegistry registry, RankingCatalog.Entry entry, ParallelRunner runner) {
+        planner = new Planner(runner::runAll);
         this.registry = registry;
         ranking = registry.get(entry.id());
         hasPeriods = entry.definition().window() instanceof Window.Calendar;
@@ -140,9 +142,9 @@ final class RankingPlanner {
     }
 
     /** Call after every commit. The ranking can be proved in each tick while a round waits for one site's reply. */
-    void handleCommitted(long nowMs) {
+    void handleCommitted() {
         if (ranking.getReachableScope().result().isProved()) {
-            planner.recordProof(nowMs);
+            planner.recordProof();
         }
     }
 
@@ -156,6 +158,14 @@ final class RankingPlanner {
         return !hasTargets && isProved() && ranking.getReachableScope().result().getKthEstimate() > 0;
     }
 
+    /** Returns true if no further reply to a round is of use. A lost site's block is no reason to hold the cuts. */
+    boolean isRoundComplete() {
+        return isProved()
+                || (getTargets().limits().holdCut()
+                        && !ranking.needsVerification()
+                        && ranking.getReachableScope().result().isProved());
+    }
+
     private boolean isProved() {
         return !ranking.needsVerification()
                 && ranking.getAllScope().result().isProved()
@@ -166,9 +176,9 @@ final class RankingPlanner {
         return builder.getTargets();
     }
 
-    /** {@code sharedKeys} are exact in another ranking of the same events. */
-    Decision update(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
-        PlannerInput input = createPlannerInput(settings, sharedKeys, tickMs, nowMs);
+    /** See {@link PlannerInput#sharedLevels}. */
+    Decision update(CoordinatorSettings settings, Map<Key, Integer> sharedLevels, int tickMs, long nowMs) {
+        PlannerInput input = createPlannerInput(settings, sharedLevels, tickMs, nowMs);
         provedAtMs = input.reachableResult().isProved() ? nowMs : provedAtMs;
         latestInput = input;
         naming.prepareUpdate(input, planner, ranking.getLocators());
@@ -262,7 +272,8 @@ final class RankingPlanner {
                         : 0);
     }
 
-    private PlannerInput createPlannerInput(CoordinatorSettings settings, Set<Key> sharedKeys, int tickMs, long nowMs) {
+    private PlannerInput createPlannerInput(
+            CoordinatorSettings settings, Map<Key, Integer> sharedLevels, int tickMs, long nowMs) {
         RankingScope all = ranking.getAllScope();
         List<RankedSite> sites = removeLateSites(all.sites(), nowMs);
         VerificationResult result = all.result();
@@ -284,7 +295,8 @@ final class RankingPlanner {
                 all.siteCapacity(),
                 ranking.getDormantKeys().getKeyCount(),
                 hasDormantCapacity(settings.k()),
-                sharedKeys,
+                sharedLevels,
+                registry.getCatalog().entries().size(),
                 tickMs,
                 nowMs);
     }
