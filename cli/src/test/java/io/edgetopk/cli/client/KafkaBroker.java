@@ -10,9 +10,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.metadata.storage.Formatter;
@@ -75,10 +79,17 @@ final class KafkaBroker implements AutoCloseable {
         return admin;
     }
 
+    /** Returns once every partition serves requests. A producer whose first batch is refused can otherwise lose its sequence. */
     void createTopic(String name, int partitionCount) throws Exception {
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
                 .all()
                 .get();
+        Map<TopicPartition, OffsetSpec> partitions = IntStream.range(0, partitionCount)
+                .boxed()
+                .collect(Collectors.toMap(index -> new TopicPartition(name, index), index -> OffsetSpec.latest()));
+        TestCluster.awaitCondition()
+                .ignoreExceptions()
+                .until(() -> admin.listOffsets(partitions).all().get().size() == partitionCount);
     }
 
     KafkaProducer<String, String> createProducer(Map<String, Object> properties) {

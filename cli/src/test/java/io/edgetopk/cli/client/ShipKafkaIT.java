@@ -141,7 +141,7 @@ class ShipKafkaIT {
 
             awaitCondition()
                     .until(() -> !shipper.getProcess().isAlive()
-                            || cluster.getWatermark("s1") == partitionCount * recordCount);
+                            || cluster.getWatermark("s1") == (long) partitionCount * recordCount);
             assertThat(shipper.getProcess().isAlive()).as(shipper.readStdout()).isTrue();
         }
     }
