@@ -64,8 +64,7 @@ class MalformedFrameTest {
         Payload encodedPlan = PlanCodec.encode(plan);
         assertThat(countRejectedMutations(
                         encodedPlan.bytes(),
-                        bytes -> PlanCodec.adopt(
-                                empty.certificate(), List.of(new Payload(bytes, encodedPlan.keys())), key -> key)))
+                        bytes -> PlanCodec.adopt(empty.certificate(), List.of(new Payload(bytes, encodedPlan.keys())))))
                 .isPositive();
 
         Certificate draft = empty.certificate().adopt(plan);
@@ -77,7 +76,7 @@ class MalformedFrameTest {
             Verifier verifier = new Verifier(new DormantKeys(), Locators.createForCluster(1));
             verifier.replaceAll(Map.of(
                     "s1",
-                    DiffCodec.decode(List.of(draft), new Payload(bytes, diff.keys()), index -> key -> key)
+                    DiffCodec.decode(List.of(draft), new Payload(bytes, diff.keys()))
                             .get(0)
                             .certificate()));
             verifier.verify(2, false);

@@ -9,8 +9,6 @@ import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * The encoding of a report's diffs, each relative to the certificate that it extends. A report has:
@@ -71,13 +69,11 @@ public final class DiffCodec {
     }
 
     /** Like {@link DiffDecoder#decode}, for {@code bases} that have adopted their plans. The results are immutable. */
-    public static List<CertificateUpdate> decode(
-            List<Certificate> bases, Payload payload, IntFunction<UnaryOperator<Key>> interners) {
+    public static List<CertificateUpdate> decode(List<Certificate> bases, Payload payload) {
         return new DiffDecoder(RowPool.NONE)
                 .decode(
-                        IntStream.range(0, bases.size())
-                                .mapToObj(index ->
-                                        new DiffDecoder.Base(bases.get(index), List.of(), interners.apply(index)))
+                        bases.stream()
+                                .map(base -> new DiffDecoder.Base(base, List.of()))
                                 .toList(),
                         payload);
     }

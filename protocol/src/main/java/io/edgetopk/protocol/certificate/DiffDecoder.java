@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Decodes reports in the format of {@link DiffCodec}, one after another. It reuses its arrays, and takes the rows of the
@@ -20,9 +19,8 @@ public final class DiffDecoder {
      * What one diff of a report extends.
      *
      * @param adoptedPlans the plans that the site adopted before it
-     * @param interner returns the instance to keep of each new key
      */
-    public record Base(Certificate certificate, List<Payload> adoptedPlans, UnaryOperator<Key> interner) {}
+    public record Base(Certificate certificate, List<Payload> adoptedPlans) {}
 
     private final RowPool pool;
     private final List<ExactCounts> countsByDiff = new ArrayList<>();
@@ -47,10 +45,8 @@ public final class DiffDecoder {
             if (countsByDiff.size() == layouts.size()) {
                 countsByDiff.add(new ExactCounts());
             }
-            CertificateEditor editor =
-                    PlanCodec.startEditing(base.certificate(), base.adoptedPlans(), base.interner(), pool);
-            DiffLayout layout =
-                    DiffLayout.read(reader, editor, previous, keys, base.interner(), countsByDiff.get(layouts.size()));
+            CertificateEditor editor = PlanCodec.startEditing(base.certificate(), base.adoptedPlans(), pool);
+            DiffLayout layout = DiffLayout.read(reader, editor, previous, keys, countsByDiff.get(layouts.size()));
             editors.add(editor);
             layouts.add(layout);
             previous = layout.getNewEvents();

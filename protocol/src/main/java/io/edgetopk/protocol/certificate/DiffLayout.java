@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +110,6 @@ final class DiffLayout {
             CertificateEditor editor,
             @Nullable NewEvents previous,
             Iterator<Key> keys,
-            UnaryOperator<Key> interner,
             ExactCounts counts) {
         Certificate base = editor.getDraft();
         boolean isQuiet = false;
@@ -127,7 +125,7 @@ final class DiffLayout {
         BitSet removed = changesKeys ? readIndexes(reader, entries.size()) : new BitSet(0);
         List<Integer> evicted =
                 removed.isEmpty() ? List.of() : removed.stream().boxed().toList();
-        List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys, interner) : List.of();
+        List<AddedKey> added = changesKeys ? readAddedKeys(reader, draft, keys) : List.of();
         Backlog backlog = changesKeys ? readBacklog(reader, draft, added) : Backlog.NONE;
         List<IndexedCount> deactivations = new ArrayList<>();
         List<IndexedCount> reactivations = new ArrayList<>();
@@ -264,8 +262,7 @@ final class DiffLayout {
         }
     }
 
-    private static List<AddedKey> readAddedKeys(
-            BitReader reader, Certificate draft, Iterator<Key> keys, UnaryOperator<Key> interner) {
+    private static List<AddedKey> readAddedKeys(BitReader reader, Certificate draft, Iterator<Key> keys) {
         List<AddedKey> added = new ArrayList<>();
         long previous = draft.getPlannedBorder();
         long step = previous >> BORDER_EXCESS_BITS;
@@ -275,8 +272,7 @@ final class DiffLayout {
                     previous + reader.readSigned(DiffCodec.getOrder(step)),
                     0,
                     draft.coverage().total());
-            added.add(new AddedKey(
-                    interner.apply(key), count, reader.readBoolean(), !key.isLocator() && reader.readBoolean()));
+            added.add(new AddedKey(key, count, reader.readBoolean(), !key.isLocator() && reader.readBoolean()));
             step = Math.abs(count - previous);
             previous = count;
         }

@@ -12,7 +12,6 @@ import io.edgetopk.protocol.codec.WireAccounting.Cause;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** The encoding of plans, on links and in the replicated log.  */
 public final class PlanCodec {
@@ -72,32 +71,31 @@ public final class PlanCodec {
         return reader.readBoolean() ? Optional.of(readLimits(reader)) : Optional.empty();
     }
 
-    /** Returns {@code base} after it has adopted the encoded plans. {@code interner} is applied to each new key. */
-    public static Certificate adopt(Certificate base, List<Payload> plans, UnaryOperator<Key> interner) {
-        return startEditing(base, plans, interner, RowPool.NONE).getDraft();
+    /** Returns {@code base} after it has adopted the encoded plans. */
+    public static Certificate adopt(Certificate base, List<Payload> plans) {
+        return startEditing(base, plans, RowPool.NONE).getDraft();
     }
 
     /** Like {@link #adopt}, with rows from {@code pool}. The result has one reference to its entries. */
     public static Certificate adoptInPool(Certificate base, List<Payload> plans, RowPool pool) {
-        return startEditing(base, plans, UnaryOperator.identity(), pool).finish();
+        return startEditing(base, plans, pool).finish();
     }
 
     /** Like {@link #adopt}, for a caller that continues with the report. */
-    static CertificateEditor startEditing(
-            Certificate base, List<Payload> plans, UnaryOperator<Key> interner, RowPool pool) {
+    static CertificateEditor startEditing(Certificate base, List<Payload> plans, RowPool pool) {
         CertificateEditor editor = new CertificateEditor(base, pool);
         for (Payload plan : plans) {
-            editor.adopt(decode(plan, editor.getDraft(), interner));
+            editor.adopt(decode(plan, editor.getDraft()));
         }
         return editor;
     }
 
     /** Returns the plan for a site that has the rules of {@code base}. */
-    static Plan decode(Payload plan, Certificate base, UnaryOperator<Key> interner) {
+    static Plan decode(Payload plan, Certificate base) {
         BitReader reader = new BitReader(plan.bytes());
         boolean urgent = reader.readBoolean();
         Limits limits = reader.readBoolean() ? readLimits(reader) : null;
-        List<Key> newKeys = plan.keys().stream().map(interner).toList();
+        List<Key> newKeys = plan.keys();
         List<Plan.Assignment> assignments = LevelChangeCodec.readChanges(reader, base);
         int otherCount = reader.readInt("assignment count");
         int gapOrder = otherCount == 0

@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Derives one ranking's certificates at a site, for one session. {@link #build} reads the cut, which can take seconds,
@@ -101,7 +100,7 @@ public final class CertificateBuilder {
      * @throws MalformedDataException if a plan is invalid
      */
     public Result build(List<Payload> plans, Cut cut, CutKind kind, double elapsedTicks, KeyBudget budget) {
-        Certificate base = PlanCodec.adopt(latest.certificate(), plans, UnaryOperator.identity());
+        Certificate base = PlanCodec.adopt(latest.certificate(), plans);
         Coverage coverage =
                 cut.getCoverage().withFindsLocators(cut.findsLocators(locators.selectFunction(base.limits())));
         long progressPerTick = kind == CutKind.NEW

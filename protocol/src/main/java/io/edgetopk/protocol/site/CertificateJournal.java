@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,8 +160,7 @@ final class CertificateJournal {
     private static SiteCertificate readReport(BitReader reader, SiteCertificate base) {
         List<Payload> plans = reader.readList(() -> Payload.read(reader, reader::readKey));
         Payload diff = Payload.read(reader, reader::readKey);
-        Certificate adopted = PlanCodec.adopt(base.certificate(), plans, UnaryOperator.identity());
-        return base.apply(DiffCodec.decode(List.of(adopted), diff, index -> UnaryOperator.identity())
-                .get(0));
+        Certificate adopted = PlanCodec.adopt(base.certificate(), plans);
+        return base.apply(DiffCodec.decode(List.of(adopted), diff).get(0));
     }
 }

@@ -151,7 +151,7 @@ final class CertifiedSite {
         List<Payload> encodedPlans = new ArrayList<>();
         for (Plan plan : plans) {
             encodedPlans.add(PlanCodec.encode(plan, draft));
-            assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), draft, key -> key))
+            assertThat(PlanCodec.decode(encodedPlans.get(encodedPlans.size() - 1), draft))
                     .isEqualTo(plan);
             draft = draft.adopt(plan);
         }
@@ -170,8 +170,8 @@ final class CertifiedSite {
                         cutKind == CertificateBuilder.CutKind.NEW ? byteBudget / 4 : byteBudget,
                         3 * byteBudget));
         latest = result.certificate();
-        CertificateUpdate update = DiffCodec.decode(List.of(draft), result.payload(), index -> key -> key)
-                .get(0);
+        CertificateUpdate update =
+                DiffCodec.decode(List.of(draft), result.payload()).get(0);
         lastStep = result.step();
         assertThat(update.certificate()).isEqualTo(getCertificate()).isEqualTo(copyThroughCodec(getCertificate()));
         dormantKeys.applyReport(id, startsStream, update.reactivatedKeys(), update.deactivatedKeys());

@@ -55,7 +55,7 @@ class DiffCodecTest {
     /** Returns the encoded {@code steps}, which must decode to the same certificates. */
     static Payload encodeAndCheck(List<Step> steps) {
         Payload payload = DiffCodec.encode(steps);
-        assertThat(DiffCodec.decode(steps.stream().map(Step::base).toList(), payload, index -> key -> key))
+        assertThat(DiffCodec.decode(steps.stream().map(Step::base).toList(), payload))
                 .isEqualTo(steps.stream().map(Step::toUpdate).toList());
         return payload;
     }

@@ -32,7 +32,7 @@ class DivergedStreamTest {
             site.addRandomEvents(random, 100_000, 1);
             Payload diff = site.report(List.of(), 1000);
             try {
-                DiffCodec.decode(List.of(withChangedSlope(base)), diff, index -> key -> key);
+                DiffCodec.decode(List.of(withChangedSlope(base)), diff);
             } catch (MalformedDataException expected) {
                 rejectedCount++;
             }

@@ -107,7 +107,7 @@ class RecycledCertificateTest {
 
     private Certificate decode(CertifiedSite site, List<Plan> plans, Payload report) {
         DiffDecoder.Base base = new DiffDecoder.Base(
-                getStored(site), plans.stream().map(PlanCodec::encode).toList(), key -> key);
+                getStored(site), plans.stream().map(PlanCodec::encode).toList());
         return decoder.decode(List.of(base), report).get(0).certificate();
     }
 

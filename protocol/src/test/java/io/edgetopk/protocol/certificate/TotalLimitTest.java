@@ -87,7 +87,7 @@ class TotalLimitTest {
                         1,
                         new CertificateBuilder.KeyBudget(1000, 1000, 1000))
                 .payload();
-        return DiffCodec.decode(List.of(empty.certificate().adopt(plan)), diff, index -> key -> key)
+        return DiffCodec.decode(List.of(empty.certificate().adopt(plan)), diff)
                 .get(0)
                 .certificate();
     }

@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -305,7 +304,7 @@ final class ReportApplier {
         }
         Certificate base = end.getBase(next);
 
-        report.bases.add(new DiffDecoder.Base(base, next.adoptedPlans(), UnaryOperator.identity()));
+        report.bases.add(new DiffDecoder.Base(base, next.adoptedPlans()));
     }
 
     /** Returns why the report is invalid, or null. */
