@@ -23,7 +23,7 @@ Three replicas of 8 cores, modelled sites at a round trip of 180 ms without loss
 
 [Recycled rows](columns.md) more than halved the memory. The failover became worse from the first build to the second, and stayed so. In the third run the new leader used over 4 cores
 and finished 3 rounds in its first 20 s. The later change that [shortens a new leader's steps](failover-by-copies.md) has not run at this size. A tick has no spare time for a second
-round, so a start and a failover, which need several, are late for many ticks.
+round, so a start and a failover, which need several, are late for many ticks. The causes, and later runs, are in [an overloaded leader](overloaded-leader.md).
 
 ## 40,000 sites, on paper
 
