@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,10 +94,10 @@ final class ReportApplier {
     /** What the limit on entries leaves, while reports are being stored. */
     private long freeUnits;
 
-    private final AtomicInteger nextDecodedIndex = new AtomicInteger();
+    private int nextDecodedIndex;
 
     /** True while a task changes the replicated state and {@link #storedCount}. */
-    private final AtomicBoolean isStoring = new AtomicBoolean();
+    private boolean isStoring;
 
     private int storedCount;
 
@@ -162,7 +160,7 @@ final class ReportApplier {
             return;
         }
         freeUnits = state.rankings.getFreeUnits();
-        nextDecodedIndex.set(0);
+        nextDecodedIndex = 0;
         storedCount = 0;
         runner.runAll(Collections.nCopies(Math.min(MAX_TASK_COUNT, reports.size()), this::processReports));
         storeDecodedReports();
@@ -174,17 +172,29 @@ final class ReportApplier {
     /** Each task takes the next report when it is free, because reports differ in size. Storing at once frees buffers for the next. */
     private void processReports() {
         DiffDecoder decoder = null;
-        for (int index = nextDecodedIndex.getAndIncrement();
-                index < reports.size();
-                index = nextDecodedIndex.getAndIncrement()) {
+        for (int index = takeNextIndex(); index < reports.size(); index = takeNextIndex()) {
             decoder = decoder == null ? new DiffDecoder(state.rowPool) : decoder;
             reports.get(index).decode(decoder);
             // A failure leaves the flag set, so that no other thread stores a report in the undefined state.
-            if (isStoring.compareAndSet(false, true)) {
+            if (tryBeginStoring()) {
                 storeDecodedReports();
-                isStoring.set(false);
+                endStoring();
             }
         }
+    }
+
+    private synchronized int takeNextIndex() {
+        return nextDecodedIndex++;
+    }
+
+    private synchronized boolean tryBeginStoring() {
+        boolean wasStoring = isStoring;
+        isStoring = true;
+        return !wasStoring;
+    }
+
+    private synchronized void endStoring() {
+        isStoring = false;
     }
 
     private void storeDecodedReports() {
