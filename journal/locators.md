@@ -19,7 +19,7 @@ So it serves **keys that are new and far from the ranking**, and nothing else.
 | Leader | It marks a locator that may reach 0.95 of the k-th count before the next plan | A round for every ranked key. A ratio of 0.8 gained nothing |
 | Leader | It pauses locators when they save no bytes (`LocatorBalance`) | `video`, where every new key is ranked, rose from 208 to 240 B/s |
 | Leader | A pause keeps the existing locators | Ending them sent all their names at once |
-| Leader | It pauses them below a k-th count of 3, or with fewer than k keys | No name wins a tie against a locator, and a mark needs room that a border of 0 does not leave. The simulator found both stalls |
+| Leader | It pauses them below a k-th count of 3 ([later 2](young-cuts.md)), or with fewer than k keys | No name wins a tie against a locator, and a mark needs room that a border of 0 does not leave. The simulator found both stalls |
 | Leader | It ends them while a site has spilled the ranking, or any key is dormant | A key known only by locator would need one round for its name, and one for its count at that site |
 
 The last rule is the main limit. **Locators serve young counts, short windows and sites whose keys fit in memory.** An old count of the

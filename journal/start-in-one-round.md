@@ -89,3 +89,5 @@ changed visits no session. The watch list is refreshed only after a part of its 
 The planner was 28% of a simulated leader's time at 4,000 sites with k = 3, because it ran after each of a tick's three to five late batches.
 It now skips those while the ranking stays proved. After a failover of 4,000 real sites it ran after every batch, and so did a full first plan for
 each ranking at once. Both are now limited. These three changes have not been timed alone.
+
+[Young cuts](young-cuts.md) continues this, with sparse counts, rankings by bytes and a slow leader.
