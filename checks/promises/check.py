@@ -21,7 +21,7 @@ from site_logs import build_logs
 
 PORTS_PER_SCENARIO = 200
 # All ports are below the product's defaults, and those of the Java tests, which CI runs at the same time.
-DEFAULT_BASE_PORT = 2200
+DEFAULT_BASE_PORT = 1800
 CORES_PER_SCENARIO = 4  # A cluster whose JVMs keep restarting uses about 3.
 
 

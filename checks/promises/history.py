@@ -13,11 +13,13 @@ Resource = Literal[
 ]
 Severity = Literal["safety", "liveness", "timing"]
 Rule = Literal[
-    "availability", "batch-boundary", "changes", "client-error", "count-bounds", "created-at", "definition", "entry-limit",
+    "availability", "backfill-gap", "backfill-start", "batch-boundary", "changes", "client-error", "count-bounds", "created-at",
+    "definition", "entry-limit",
     "event-time", "failover", "fencing", "final-answer", "final-watermark", "first", "fork", "freshness", "generation",
     "history", "idle-stale", "inexact-count", "input-limit", "isolated-read", "key-count", "lagging-senders", "leader-rate",
     "link-rate", "lost-log-ack", "membership", "message-rate", "message-share", "no-datagrams", "no-reads",
-    "period-abandoned", "period-final", "period-grace", "period-ranking", "positions", "ranking", "ranks", "read-status",
+    "period-abandoned", "period-final", "period-grace", "period-ranking", "positions", "query-final", "query-ranking",
+    "query-status", "query-timeout", "query-watermark", "ranking", "ranks", "read-status",
     "rebuild", "recovery", "refusal", "reply", "resend", "scope", "site-list", "slow-reader", "stale-flag",
     "state-limit", "status", "stream-delay", "stream-id", "stream-order", "total", "unacknowledged", "unverified",
     "version-content", "version-order", "view-freshness", "watermark-order", "window-length", "window-time",
@@ -96,6 +98,18 @@ class RankingLifetime:
 
 
 @dataclass
+class Query:
+    """An accepted query. Each poll has the time of its request, its status, and the body of a 200."""
+
+    spec: Json
+    submission: Interval
+    polls: list[tuple[float, int, Json]] = field(default_factory=list)
+
+    def list_answers(self) -> list[Json]:
+        return [body for _, _, body in self.polls if body.get("complete")]
+
+
+@dataclass
 class WanSample:
     """A site's byte counters, read between `start_time` and `end_time`."""
 
@@ -136,6 +150,9 @@ class History:
     fault_findings: list[Finding] = field(default_factory=list)
     rankings: list[RankingLifetime] = field(default_factory=list)
     ranking_reads: list[Read] = field(default_factory=list)
+    site_reads: list[Read] = field(default_factory=list)  # Of a site's own rankings. The reader is the site's id.
+    queries: list[Query] = field(default_factory=list)
+    retention_time: float | None = None  # From then on the sites retain their records. It precedes every named ranking.
     merged_sites: set[str] = field(default_factory=set)  # Both ends of each merge.
     retired_sites: set[str] = field(default_factory=set)  # The source of each merge.
     unmerged_retirements: list[Interval] = field(default_factory=list)  # Named by a site that a period then need not await.

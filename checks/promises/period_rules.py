@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from backfill_rules import check_backfill
 from history import Finding, History, Json, RankingLifetime, Read
 from ranking_rules import check_first_positions, find_lifetimes
 from rankings import WindowCounter, parse_seconds, parse_time_ms
@@ -71,6 +72,7 @@ def check_final_content(history: History, logs: Logs, lifetime: RankingLifetime,
         yield Finding("safety", "period-ranking", f"{actual!r:.300}, expected {expected!r:.300}")
     yield from check_total(read, answer, counts.total())
     yield from check_first_positions(history, logs, lifetime, read, answer)
+    yield from check_backfill(history, counter, lifetime, answer)
 
 
 def check_periods(history: History, logs: Logs) -> Findings:

@@ -4,6 +4,7 @@ import itertools
 from collections import defaultdict
 from functools import partial
 
+from backfill_rules import check_backfill
 from history import Finding, History, Json, RankingLifetime, Read
 from label_rules import check_site_list, get_join_interval, is_batch_selected, is_member_during
 from rankings import Selection, WindowCounter, parse_seconds, parse_time_ms
@@ -86,11 +87,15 @@ def check_creation_time(history: History, lifetime: RankingLifetime, answer: Jso
 
 
 def check_first_positions(history: History, logs: Logs, lifetime: RankingLifetime, read: Read, answer: Json) -> Findings:
-    """A ranking counts nothing from before its PUT, or before a site joined. After an undisturbed one, it counts every batch that is sent."""
+    """Unless it is filled, a ranking counts nothing from before its PUT, or before a site joined.
+
+    After an undisturbed PUT, it counts every batch that is sent.
+    """
+    is_filled = history.retention_time is not None and ("counted_from" in answer or not lifetime.is_adoption_promised)
     for site in get_counted_sites(answer):
         log = logs[site["id"], site["generation"]]
         join = get_join_interval(history, lifetime, site["id"])
-        if site["watermark"] and site["first"] <= log.get_acknowledged_watermark(join.start_time):
+        if not is_filled and site["watermark"] and site["first"] <= log.get_acknowledged_watermark(join.start_time):
             yield Finding("safety", "first", f"{site} counts events from before the creation")
         later = next((batch for batch in log.batches if batch.send_time > join.end_time), None)
         if lifetime.is_adoption_promised and later and site["first"] > get_watermark(later) - len(later.keys) + 1:
@@ -120,6 +125,7 @@ def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
             [
                 *check_content(counters[id(lifetime)], read, answer),
                 *check_first_positions(history, logs, lifetime, read, answer),
+                *check_backfill(history, counters[id(lifetime)], lifetime, answer),
                 *check_creation_time(history, lifetime, answer),
                 *check_site_list(history, lifetime, read, answer),
             ]
@@ -129,13 +135,16 @@ def check_series(history: History, logs: Logs, reads: list[tuple[Read, Json]]) -
         if answer["status"] == "live" and any(s["stale"] and s["state"] != "retired" for s in get_counted_sites(answer)):
             findings.append(Finding("safety", "status", f"live with {answer['sites']}"))
         for log_id, selection in get_selections(answer).items():
-            before = previous.get((log_id, selection[0]), selection)
-            if selection[1] and (selection[1] < before[1] or selection[2] < before[2]):
+            # Only a backfill changes `first` within one definition, and it only lowers it.
+            range_id = (log_id, selection[0] if history.retention_time is None else parse_time_ms(answer["created_at"]))
+            before = previous.get(range_id, selection)
+            has_first_risen = before[0] <= before[1] and selection[0] > before[0]
+            if selection[1] and (has_first_risen or selection[1] < before[1] or selection[2] < before[2]):
                 findings.append(Finding("safety", "watermark-order", f"{log_id}: {selection} after {before}"))
             if selection[1] not in logs[log_id].batch_counts_by_watermark:
                 findings.append(Finding("safety", "batch-boundary", f"{log_id}: {selection}"))
             if selection[1]:
-                previous[log_id, selection[0]] = selection
+                previous[range_id] = selection
         label = f"{read.reader} version {answer['version']} {describe_time(history, read.end_time)}"
         yield from add_label(label, findings)
 

@@ -1,6 +1,8 @@
 """Named rankings: their definitions, the records that they count, and a brute-force count of a window."""
 
 import bisect
+import functools
+import ipaddress
 import operator
 import re
 import time
@@ -15,6 +17,11 @@ from site_logs import LogId, SiteLog, rank_counts
 
 OPERATORS: dict[str, Callable[[Any, Any], bool]] = {
     "^=": str.startswith,
+    "$=": str.endswith,
+    "*=": operator.contains,
+    "!^=": lambda text, part: not text.startswith(part),
+    "!$=": lambda text, part: not text.endswith(part),
+    "!*=": lambda text, part: part not in text,
     "!=": operator.ne,
     "<=": operator.le,
     ">=": operator.ge,
@@ -61,14 +68,32 @@ def get_field(record: Json, path: str) -> Any:
     return value
 
 
+@functools.cache
+def format_network(text: str | None, ipv4_length: int, ipv6_length: int) -> str | None:
+    try:
+        address = ipaddress.ip_address(text or "")
+    except ValueError:
+        return None
+    return str(ipaddress.ip_network((address, ipv4_length if address.version == 4 else ipv6_length), strict=False))
+
+
+def get_key_part(record: Json, text: str) -> Any:
+    """`text` is a field, or its network: `client/24` or `client/24/56`."""
+    path, *lengths = text.split("/")
+    value = get_field(record, path)
+    return format_network(value, *map(int, [*lengths, 64][:2])) if lengths else value
+
+
 def project_record(definition: Json, record: Json) -> tuple[bytes, int] | None:
     """Returns the key and weight under which `definition` counts `record`, or None."""
     for condition in definition.get("where", []):
-        path, symbol, operand = re.split(r"(\^=|!=|<=|>=|=|<|>)", condition, maxsplit=1)
+        path, symbol, operand = re.split(r"(!?[\^$*]=|!=|<=|>=|=|<|>)", condition, maxsplit=1)
         value = get_field(record, path)
         if value is None or not OPERATORS[symbol](value, type(value)(operand)):
             return None
-    parts = [get_field(record, path) for path in definition.get("key", ["key"])]
+    if any(get_field(record, match["key"][0]) != match["value"] for match in definition.get("match", [])):
+        return None
+    parts = [get_key_part(record, path) for path in definition.get("key", ["key"])]
     weight = get_field(record, definition["weight"]) if "weight" in definition else 1
     if None in parts or weight is None or weight > MAX_WEIGHT:
         return None

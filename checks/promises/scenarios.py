@@ -26,6 +26,7 @@ from mirror_faults import MirrorFaults
 from partition_faults import PartitionFaults
 from period_faults import PeriodFaults
 from power_faults import PowerFaults
+from query_faults import QueryFaults
 from ranking_faults import MergeFaults, RankingFaults
 
 RECOVERY_SECONDS = 3.0  # Two ticks, from the moment at which every node is ready.
@@ -69,6 +70,8 @@ SCENARIOS = [
     Scenario("full-disks", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=FullDiskFaults),
     Scenario("merged-periods", workloads.generate_light_churn, 4, 30, fault_type=MergedPeriodFaults),
     Scenario("combined-periods", workloads.generate_light_churn, 4, 30, fault_type=CombinedPeriodFaults),
+    Scenario("queries", workloads.generate_light_churn, 3, 30, fault_type=QueryFaults),
+    Scenario("mirrored-queries", workloads.generate_light_churn, 2, 30, mirror_count=1, fault_type=QueryFaults),
 ]
 
 

@@ -11,7 +11,9 @@ from history import History, Interval, Rule
 from period_rules import check_periods
 from planted_behaviors import PLANTED_BEHAVIORS, find_missed_behaviors
 from planted_errors import PLANTED_CLOCK_ERRORS, PLANTED_ERRORS, PLANTED_VIEW_ERRORS, PlantedError, get_last_poll
+from planted_query_errors import PLANTED_BACKFILL_ERRORS, PLANTED_QUERY_ERRORS, PLANTED_SITE_ERRORS
 from planted_ranking_errors import PLANTED_LABEL_ERRORS, PLANTED_PERIOD_ERRORS, PLANTED_RANKING_ERRORS
+from query_rules import check_queries, check_site_rankings
 from ranking_rules import check_rankings
 from rules import check_default_ranking
 from site_logs import build_logs
@@ -25,6 +27,9 @@ ERROR_GROUPS: list[tuple[list[PlantedError], RuleSet, str]] = [
     (PLANTED_RANKING_ERRORS, lambda h, logs: [*check_rankings(h, logs), *check_event_times(h, logs)], "bytes"),
     (PLANTED_LABEL_ERRORS, check_rankings, "asia"),
     (PLANTED_PERIOD_ERRORS, check_periods, "period"),
+    (PLANTED_BACKFILL_ERRORS, check_rankings, "filled"),
+    (PLANTED_QUERY_ERRORS, check_queries, "filled"),
+    (PLANTED_SITE_ERRORS, check_site_rankings, "filled"),
 ]
 
 
@@ -39,6 +44,8 @@ def copy_prefix(history: History, end_time: float) -> History:
         history,
         reads=[copy.copy(read) for read in history.reads if read.end_time < end_time],
         ranking_reads=[copy.copy(read) for read in history.ranking_reads if read.end_time < end_time],
+        site_reads=[copy.copy(read) for read in history.site_reads if read.end_time < end_time],
+        queries=[query for query in history.queries if query.polls and query.polls[-1][0] < end_time],
         batches=[copy.copy(history.batches[0]), *(batch for batch in history.batches[1:] if batch.send_time < end_time)],
         intervals=[Interval("healthy", 0.0, end_time)],
         leader_failure_times=[],
