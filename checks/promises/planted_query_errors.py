@@ -86,4 +86,8 @@ def widen_site_count(history: History) -> None:
     read.answer["ranking"][0]["count_max"] += 1
 
 
-PLANTED_SITE_ERRORS: list[PlantedError] = [(widen_site_count, "count-bounds")]
+def attribute_answer_to_other_site(history: History) -> None:
+    next(read for read in history.site_reads if read.answer).reader = "other"
+
+
+PLANTED_SITE_ERRORS: list[PlantedError] = [(widen_site_count, "count-bounds"), (attribute_answer_to_other_site, "site-list")]

@@ -75,12 +75,12 @@ def check_queries(history: History, logs: Logs) -> Findings:
 
 
 def check_site_rankings(history: History, logs: Logs) -> Findings:
-    """A site's own answer has exact counts of its events, and names no other site."""
+    """A site's own answer has exact counts of its events, and of those of the merged sites that it names."""
     definitions = {lifetime.name: lifetime.definition | {"exact_counts": True} for lifetime in history.rankings}
     counters = {key: WindowCounter(definitions[key[1]], logs) for key in {(r.reader, r.ranking) for r in history.site_reads}}
     for read in history.site_reads:
         if read.answer:
             findings = list(check_content(counters[read.reader, read.ranking], read, read.answer))
-            if [site["id"] for site in read.answer["sites"]] != [read.reader]:
+            if [site["id"] for site in read.answer["sites"] if site.get("merged_into") != read.reader] != [read.reader]:
                 findings.append(Finding("safety", "site-list", f"{read.answer['sites']}"))
             yield from add_label(f"{read.ranking} at {read.reader} {describe_time(history, read.end_time)}", findings)

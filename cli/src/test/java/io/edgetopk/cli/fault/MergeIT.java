@@ -2,6 +2,7 @@ package io.edgetopk.cli.fault;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.ClusterManifest;
@@ -104,6 +105,17 @@ class MergeIT {
                             answer.ranking().get(2).countMax());
             assertThat(answer.sites().get(0).mergedInto()).isEqualTo("s2");
             assertThat(answer.sites().get(0).watermark()).isEqualTo(6000 + COLD_KEY_COUNT);
+
+            TopK ownAnswer = await().atMost(ProgramRun.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(
+                            () -> cluster.fetchResource("s2", "/v1/topk", TopK.class),
+                            latest -> latest.sites().get(0).watermark() == 10_001);
+            assertThat(ownAnswer.total()).isEqualTo(10_001 + 6000 + COLD_KEY_COUNT);
+            assertThat(ownAnswer.sites())
+                    .as("the receiver's own answer names every log that it counts")
+                    .extracting(TopK.Site::id, TopK.Site::watermark, TopK.Site::mergedInto)
+                    .containsExactly(tuple("s2", 10_001L, null), tuple("s1", 6000L + COLD_KEY_COUNT, "s2"));
 
             checkMergedSiteCannotReturnFromItsMirror();
         }

@@ -3,10 +3,12 @@ package io.edgetopk.site.local;
 import io.edgetopk.client.api.TopK;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.SiteEntry;
 import io.edgetopk.protocol.site.Cut;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +26,8 @@ final class LocalRanking {
     /** A cut, and when it was sealed. */
     record SealedCut(Cut cut, long sealedAtMs) {}
 
-    /** What every answer of the site states about it. */
-    record SiteFacts(String id, int generation, int laggingSenders) {}
+    /** What every answer of the site states about it. {@code catalog} names the sites whose logs it has merged. */
+    record SiteFacts(String id, int generation, int laggingSenders, RankingCatalog catalog) {}
 
     private record Published(TopK answer, long sealedAtMs) {}
 
@@ -127,6 +129,8 @@ final class LocalRanking {
                 null,
                 null,
                 site.laggingSenders());
+        List<TopK.Site> sites = new ArrayList<>(List.of(coveredSite));
+        coverage.mergedLogs().forEach(log -> sites.add(describeMergedLog(log, coveredSite, site.catalog())));
         Instant now = Instant.now();
         return new TopK(
                 Math.max(previousVersion + 1, now.toEpochMilli()),
@@ -136,11 +140,33 @@ final class LocalRanking {
                 List.of(),
                 null,
                 ranking,
-                List.of(coveredSite),
+                sites,
                 List.of(),
                 result.isComplete() ? TopK.Scope.ALL : TopK.Scope.PREFIX,
                 BigInteger.valueOf(coverage.total()),
                 entry.createdAtMs() == RankingCatalog.UNKNOWN_TIME ? null : Instant.ofEpochMilli(entry.createdAtMs()),
                 null);
+    }
+
+    /** As in a coordinator's answer, a log whose site is unknown is named by its id. */
+    private static TopK.Site describeMergedLog(Coverage.MergedLog log, TopK.Site receiver, RankingCatalog catalog) {
+        SiteEntry source = catalog.sites().values().stream()
+                .filter(candidate -> candidate.logId() == log.logId())
+                .findAny()
+                .orElseGet(() -> SiteEntry.createEmpty("log-" + HexFormat.of().toHexDigits(log.logId())));
+        return new TopK.Site(
+                source.siteId(),
+                source.generation(),
+                log.watermark(),
+                /* stale= */ true,
+                /* reachable= */ false,
+                TopK.SiteState.RETIRED,
+                /* lagMs= */ -1,
+                log.first(),
+                receiver.windowStart(),
+                receiver.id(),
+                null,
+                null,
+                0);
     }
 }

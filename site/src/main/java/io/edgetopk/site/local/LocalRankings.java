@@ -195,8 +195,8 @@ public final class LocalRankings {
     }
 
     private void publishAnswer(LocalRanking ranking, SealedCut source, LocalTopK result) {
-        var site = new LocalRanking.SiteFacts(
-                siteId, Objects.requireNonNull(registration).generation(), laggingSenderCount.getAsInt());
+        Registration saved = Objects.requireNonNull(registration);
+        var site = new LocalRanking.SiteFacts(siteId, saved.generation(), laggingSenderCount.getAsInt(), saved.catalog());
         ranking.publishAnswer(source, result, site, clockMs.getAsLong());
     }
 }
