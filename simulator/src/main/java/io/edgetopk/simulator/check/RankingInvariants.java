@@ -412,7 +412,7 @@ public final class RankingInvariants {
             // A backfill lowers it, and a restored disk can lack the last steps of that.
             ExpectedLog expectedLog = getExpectedLog(before.id());
             boolean isBackfilled = expectedLog.hasRetainedRecords()
-                    && (after.first() < before.first() || expectedLog.hasReplacedDisk());
+                    && (after.first() < before.first() || (expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after)));
             boolean isFirstChanged =
                     before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
             if (after.generation() == before.generation()
@@ -427,6 +427,16 @@ public final class RankingInvariants {
                         "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
             }
         }
+    }
+
+    /** Returns true if {@code after} neither counts nor flags an event since the creation that {@code before} has counted. */
+    private boolean dropsUnflaggedEvent(Answer.Site before, Answer.Site after) {
+        long endPosition = after.gapFirst() == LateAdoptions.NO_GAP ? after.first() : after.gapFirst();
+        ExpectedLog log = getExpectedLog(after.id());
+        return !isRebuilt
+                && endPosition > before.first()
+                && log.findEventBefore(before.first(), adoptedAtUs, after.windowStartMs()).isEmpty()
+                && log.findEventBefore(endPosition, adoptedAtUs, after.windowStartMs()).isPresent();
     }
 
     private void checkLostLogs(Answer answer) {
