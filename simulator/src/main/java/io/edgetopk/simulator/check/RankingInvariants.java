@@ -412,7 +412,8 @@ public final class RankingInvariants {
             // A backfill lowers it, and a restored disk can lack the last steps of that.
             ExpectedLog expectedLog = getExpectedLog(before.id());
             boolean isBackfilled = expectedLog.hasRetainedRecords()
-                    && (after.first() < before.first() || (expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after)));
+                    && (after.first() < before.first()
+                            || (expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after)));
             boolean isFirstChanged =
                     before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
             if (after.generation() == before.generation()
@@ -435,8 +436,10 @@ public final class RankingInvariants {
         ExpectedLog log = getExpectedLog(after.id());
         return !isRebuilt
                 && endPosition > before.first()
-                && log.findEventBefore(before.first(), adoptedAtUs, after.windowStartMs()).isEmpty()
-                && log.findEventBefore(endPosition, adoptedAtUs, after.windowStartMs()).isPresent();
+                && log.findEventBefore(before.first(), adoptedAtUs, after.windowStartMs())
+                        .isEmpty()
+                && log.findEventBefore(endPosition, adoptedAtUs, after.windowStartMs())
+                        .isPresent();
     }
 
     private void checkLostLogs(Answer answer) {

@@ -196,7 +196,8 @@ public final class LocalRankings {
 
     private void publishAnswer(LocalRanking ranking, SealedCut source, LocalTopK result) {
         Registration saved = Objects.requireNonNull(registration);
-        var site = new LocalRanking.SiteFacts(siteId, saved.generation(), laggingSenderCount.getAsInt(), saved.catalog());
+        var site =
+                new LocalRanking.SiteFacts(siteId, saved.generation(), laggingSenderCount.getAsInt(), saved.catalog());
         ranking.publishAnswer(source, result, site, clockMs.getAsLong());
     }
 }
