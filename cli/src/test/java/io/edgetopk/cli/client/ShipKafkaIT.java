@@ -147,6 +147,37 @@ class ShipKafkaIT {
     }
 
     @Test
+    void idlePartitionsOfAResetSiteDoNotDependOnTheGroupsOffsets() throws Exception {
+        broker.createTopic("idle", PARTITION_COUNT);
+        produceRecords("idle", "reported", "none");
+        try (var cluster = new TestCluster(directory, 1, 1, 0)) {
+            ProgramRun shipper = startShipper(cluster, "idle");
+            cluster.assertCounts(counts);
+
+            cluster.killNode("s1");
+            Files.move(cluster.getDataDirectory("s1"), directory.resolve("lost"));
+            ProgramRun.runEdgetopk(
+                    directory, "sites", "reset", "s1", "--yes", "--retry-timeout=2m", "--url", cluster.getUrl("c1"));
+            cluster.restartNode("s1");
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> readSenders(cluster).path("senders").size() == PARTITION_COUNT);
+            shipper.getProcess().destroy();
+            shipper.waitForExit();
+            awaitCondition()
+                    .ignoreExceptions()
+                    .untilAsserted(() -> broker.getAdmin()
+                            .deleteConsumerGroups(List.of("idle-s1"))
+                            .all()
+                            .get());
+            produceRecords("idle", "later", "none");
+            startShipper(cluster, "idle");
+
+            cluster.assertCounts(counts);
+        }
+    }
+
+    @Test
     void dryRunShowsKeysAndAMissingTopicIsAnError() throws Exception {
         broker.createTopic("sample", PARTITION_COUNT);
         produceRecords("sample", "/a", "none");

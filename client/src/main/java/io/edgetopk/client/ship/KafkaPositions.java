@@ -39,17 +39,42 @@ record KafkaPositions(SiteClient site, KafkaTopic topic, KafkaConsumer<?, ?> con
             throws IOException {
         Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(ids);
         List<KafkaPartition> partitions = new ArrayList<>();
-        queryStreams(List.copyOf(ids)).forEach((id, answer) -> {
-            StreamPositions.Position position = answer.positions().get(0);
-            KafkaCheckpoints checkpoints = Optional.ofNullable(known.get(id))
+        for (Map.Entry<TopicPartition, StreamPositions> answer :
+                queryStreams(List.copyOf(ids)).entrySet()) {
+            TopicPartition id = answer.getKey();
+            Optional<KafkaCheckpoints> saved = Optional.ofNullable(known.get(id))
                     .or(() -> Optional.ofNullable(committed.get(id))
-                            .flatMap(offset -> KafkaCheckpoints.parse(offset.metadata())))
-                    .orElseGet(() -> new KafkaCheckpoints(answer.logId(), position.offset()))
-                    .continueAt(answer, position, notice -> settings.reportNotice(id + ": " + notice));
-            partitions.add(
-                    new KafkaPartition(id, topic.getStreamId(id), answer.processId(), position.offset(), checkpoints));
-        });
+                            .flatMap(offset -> KafkaCheckpoints.parse(offset.metadata())));
+            partitions.add(openPartition(id, answer.getValue(), saved));
+        }
         return partitions;
+    }
+
+    /** A new log is given the offset at which it resumes at once, because the group's offsets can be reset or expire. */
+    private KafkaPartition openPartition(TopicPartition id, StreamPositions answer, Optional<KafkaCheckpoints> saved)
+            throws IOException {
+        StreamPositions.Position position = answer.positions().get(0);
+        if (saved.isEmpty()
+                && position.offset() == 0
+                && answer.keptLogs().values().stream().anyMatch(watermark -> watermark > 0)) {
+            settings.reportNotice(
+                    id
+                            + ": the site was reset, and the group has no offset. Records that were shipped before the reset count again");
+        }
+        KafkaCheckpoints checkpoints = saved.orElseGet(() -> new KafkaCheckpoints(answer.logId(), position.offset()))
+                .continueAt(answer, position, notice -> settings.reportNotice(id + ": " + notice));
+        String streamId = topic.getStreamId(id);
+        if (position.offset() == 0) {
+            try {
+                skipRecords(answer.processId(), streamId, checkpoints.getResumeOffset());
+            } catch (ApiException e) {
+                if (!BatchSender.isPositionStale(
+                        e)) { // Otherwise the next report of the lag opens the partition again.
+                    throw e;
+                }
+            }
+        }
+        return new KafkaPartition(id, streamId, answer.processId(), checkpoints.getResumeOffset(), checkpoints);
     }
 
     /** Returns for each partition an answer with only its position. */

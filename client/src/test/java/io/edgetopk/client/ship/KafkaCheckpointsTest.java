@@ -48,6 +48,14 @@ class KafkaCheckpointsTest {
         assertThat(continueAt(second, "0c", 200, 0).getResumeOffset()).isEqualTo(520);
     }
 
+    /** An open bug: the lost log has reported a batch with the offsets 530 to 539, whose acknowledgement never arrived. */
+    @Test
+    void knownBugReportedBatchWithoutAcknowledgementIsSentAgainWithoutANotice() {
+        assertThat(continueAt(createCheckpoints(3), "0b", 310, 0).getResumeOffset())
+                .isEqualTo(530);
+        assertThat(notices).isEmpty();
+    }
+
     @Test
     void metadataOfAnotherProgramIsNoCheckpoint() {
         assertThat(KafkaCheckpoints.parse("")).isEmpty();
