@@ -41,3 +41,19 @@ Frames are parsed, and proofs published, on one thread, so more cores would not 
 ## The second question
 
 Why does a failover at 4,000 sites take 48 s, and why do 100 rankings never become live? The runs above have no profile of a follower, of the whole failover, or of the load on the sites' machines.
+
+## Its answer
+
+Runs of `6e41dfd4` with a profile of every replica, in the same set-up. Every version was exact.
+
+| Size | All rankings live after | Steady delay | The leader is killed | Leader |
+|---|---|---|---|---|
+| 4,000 x 6 | Never | 3 to 18 s | | |
+| 400 x 100 | Never | 1.9 to 6.9 s | 38 s | 4 cores, 2.9 GB |
+
+The leader used half of its cores, and [its lateness made more work](overloaded-leader.md). A part of the 42 and 48 s above came from the method: the first `JFR.start` in a JVM
+deoptimizes its code, and those runs started a recording at the kill. Another run was discarded, because the host took 55 to 63% of the replicas' time.
+
+## The third question
+
+Do the changes to the overloaded leader hold with a round trip, with sites on other machines and with rounded counts? They were measured on one machine without a round trip.
