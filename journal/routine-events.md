@@ -71,3 +71,25 @@ The runs still found faults of the product:
 ## The third question
 
 What remains with only the sites' links capped, 10 sites a machine, and those fixes?
+
+## The fourth run
+
+Build `5e8d9ceb`, seed 9304, 40 machines of 8 cores with 10 sites and 2.56 Mbit/s each. [The manual](../docs/performance.md#routine-events) has the longest delays. The host took a mean of 50% of
+one site machine's time, up to 63% of five others' for seconds, and 26 to 39% of the leader's during the creation. They are in the figures.
+
+| Event | Median site, s | Last site, s | Sites over 2 s | What the last ones waited for |
+|---|---|---|---|---|
+| The first events | 2.94 | 3.02 | 398 | The sparse hourly ranking |
+| A new hour | 1.74 | 2.07 | 1 | One far site |
+| Five rankings are created: the others | 3.37 | 4.41 | 400 | The leader: batches of up to 880 kB took 0.2 to 0.4 s each, and the hourly ranking's round came between them |
+| Their own | 9.90 | 10.09 | 400 | `heavy` was proved after 6 s and then blocked again. The last site was on the machine with the stolen time, where no CPU was idle |
+| The next 40 s, with the closing | 2.82 | 2.93 | 400 | `errors`, which is sparse |
+| 40 sites are lost: the current view | 1.89 | 2.42 | 4 | Four sites of the machine with the stolen time |
+| They return | 3.19 | 4.05 | 400 | Not traced |
+| 5% loss | 1.50 | 1.86 | 0 | |
+| Ten faults of the leader | 1.69 to 3.10 | 2.18 to 3.81 | 3 to 400 | Not traced. The last four took 2.18 to 2.57 s: they fall as the counts age and the replicas have led before |
+| Five returns of a replica | 1.53 to 1.71 | 1.67 to 1.93 | 0 | |
+| The flash crowd | 1.71 | 2.70 | 8 | Not traced |
+
+*Wrong guess:* that the stragglers of a failover were a matter of the sites' timers. Most went with the cap. What remains is common to all sites, so it is the new leader's work.
+Established rankings have no priority over new ones at the leader, and a `Resume` repeats the whole catalog, 570 bytes with seven rankings. Neither was tried.
