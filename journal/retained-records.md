@@ -72,7 +72,8 @@ These are cores at 200,000 records/s, from a loop over 400,000 lines on a loaded
 
 Three alternating pairs gave 0.307, 0.348 and 0.398 before, and 0.290, 0.287 and 0.349 after: 12% less. The rest is 40% parsing and copying the other six
 fields and the time, 38% dictionaries, and 18% encoding with zstd. Parsing and zstd alone exceed 0.15 core here, so no change of the dictionaries reaches that
-target, and a column without a dictionary was not built.
+target, and a column without a dictionary was not built. One run of `benchmarks/records --seconds 40 columns duckdb` then gave 0.278 core against 0.561,
+and 14.7 s against 26.4 s with the ten queries. That is 56%, so the comparison still misses its target.
 
 ## Finding one value
 
