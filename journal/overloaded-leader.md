@@ -53,7 +53,10 @@ also has the shorter codes of names and quiet rankings, and the changes to start
 | Bytes of a streamed answer | 24,000 | 17,000, 13,000, 13,000 | 20,000 |
 
 On three VMs at a round trip of 180 ms, an earlier state of these changes was live after 41 s, and then 1.9 to 2.5 s late, until the host took 40% of the leader's time too. It was then 4 to 6 s late, and 24 s at a kill.
-400 x 100 has not run since the change to the bulk lane, and 10,000 x 6 not at all.
+
+**400 x 100 is still overloaded.** The same command with `--sites 400 --copies 94 --seconds 12 steady,create` ran three times each on `714bbfbf` and, with quantized counts, `1703bc31`. A limit of 185 s ended all six
+before their check, so they have no delays and no proof of exactness, only the status at every 15 s. The entries were complete at 12 million after 90 to 120 s, of which the set-up took about 25. Four runs had stopped
+their replicas before the limit, which the benchmark does once every ranking has been live. But no sample after 105 s showed a live ranking, and the tick was 1.5 to 3.5 s in about a third of them. 10,000 x 6 has not run.
 
 ## The serial path
 
