@@ -4,8 +4,10 @@ import io.edgetopk.protocol.codec.Distributions;
 import io.edgetopk.protocol.codec.FrequencyTable;
 import io.edgetopk.protocol.codec.RangeCoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** The arithmetic code of the due counts of a report. It serves both directions, and one report after another. */
 final class DueCountCoder {
@@ -17,6 +19,24 @@ final class DueCountCoder {
 
     /** Whether a diff's counts follow the shared increments. They do not if another key field has the same keys and total. */
     private static final FrequencyTable FOLLOWS_INCREMENTS = new FrequencyTable(2, symbol -> symbol == 1 ? 31 : 1);
+
+    /** The expected events of a weighted key from which, and up to which, each octave has a probability of having any. */
+    private static final double MIN_SPARSE_EVENTS = 0.03125;
+
+    private static final double MAX_SPARSE_EVENTS = 8;
+
+    /** A rare key's dispersion is less than the weight of its events. So a tick has none as often as if this many times fewer were expected. */
+    private static final double EVENT_RATE_BIAS = 4;
+
+    private static final double[] EVENT_PROBABILITIES = IntStream.range(
+                    0, Math.getExponent(MAX_SPARSE_EVENTS / MIN_SPARSE_EVENTS) + 1)
+            .mapToDouble(
+                    rateClass -> -StrictMath.expm1(-1.5 * Math.scalb(MIN_SPARSE_EVENTS, rateClass) / EVENT_RATE_BIAS))
+            .toArray();
+
+    private static final FrequencyTable[] HAS_EVENTS = Arrays.stream(EVENT_PROBABILITIES)
+            .mapToObj(probability -> new FrequencyTable(2, symbol -> symbol == 1 ? probability : 1 - probability))
+            .toArray(FrequencyTable[]::new);
 
     private final SharedIncrements shared = new SharedIncrements();
 
@@ -137,7 +157,17 @@ final class DueCountCoder {
         double trafficVariance = Estimator.getExpiryVariance(entry, draft);
         double roundingVariance = Estimator.getRoundingVariance(entry.getAnchorError());
         long predictedSteps = 0;
-        if (number == SharedIncrements.NONE) {
+        if (number == SharedIncrements.NONE && mayLackEvents(draft, entry, growth)) {
+            int rateClass = Math.max(0, Math.getExponent(growth / entry.dispersion() / MIN_SPARSE_EVENTS));
+            boolean isConstant = Math.abs(count - entry.anchorCount()) <= roundingError + entry.getAnchorError();
+            double increment = 0;
+            if (coder.codeSymbol(HAS_EVENTS[rateClass], isConstant ? 0 : 1) == 1) {
+                increment = growth / EVENT_PROBABILITIES[rateClass];
+                trafficVariance += growthVariance;
+            }
+            predictedSteps =
+                    grid.toNearestSteps(draft.clampCount(entry.anchorCount() + (long) increment) - grid.estimate());
+        } else if (number == SharedIncrements.NONE) {
             trafficVariance += growthVariance;
         } else {
             long increment = shared.getWeight(number);
@@ -160,6 +190,13 @@ final class DueCountCoder {
             scaleFactor.addSample(residual, grid.getDeviationInSteps(roundingVariance + trafficVariance));
         }
         return grid.toCount(predictedSteps + residual);
+    }
+
+    /** Returns true if a sum of weights expects so few events that it often stays as it is, which a normal code would not suit. */
+    private static boolean mayLackEvents(Certificate draft, Entry entry, double growth) {
+        return growth < MAX_SPARSE_EVENTS * entry.dispersion()
+                && draft.coverage().weighted()
+                && draft.expiredShare() == 0;
     }
 
     /** Returns true if a count that is not rounded is the anchor plus a number of events. */

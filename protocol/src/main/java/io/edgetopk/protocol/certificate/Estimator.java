@@ -88,6 +88,11 @@ final class Estimator {
     /** How many exact counts a rising or constant key gets unasked. They cost about as much as one plan. */
     static final int EXACT_REPORT_ALLOWANCE = 30;
 
+    /** A key that takes more ticks than the first value to gain the border leaves time for a plan. It gets the second, to learn its slope. */
+    private static final double MAX_RISING_TICKS = 16;
+
+    private static final int SLOW_KEY_ALLOWANCE = 1;
+
     /** A key also gets the allowance if its rate has changed by this share, beyond this much noise. */
     static final double RATE_JUMP_SHARE = 0.75;
 
@@ -192,7 +197,9 @@ final class Estimator {
                     - RATE_JUMP_DEVIATIONS * Math.sqrt(Doubles.max(0, variance - roundingVariance))
                     - (entry.guard() <= SlackLevel.MAX_STEP ? errorSum : 0);
             boolean hasJumped = change > RATE_JUMP_SHARE * Doubles.max(expected, expected + residual);
-            allowance = hasJumped && allowance == 0 ? EXACT_REPORT_ALLOWANCE : Math.max(0, allowance - 1);
+            allowance = hasJumped && allowance == 0
+                    ? chooseAllowance(draft, (expected + residual) / Doubles.max(1, tickCount))
+                    : Math.max(0, allowance - 1);
             if (coverage.weighted()) {
                 sampleCount = Math.min(DISPERSION_SAMPLE_COUNT, sampleCount + 1);
                 // Without the last term, coarse steps and a rising key's changes of rate would raise the dispersion.
@@ -216,6 +223,12 @@ final class Estimator {
         }
         entry.setEstimate(coverage.progress(), count, slope, allowance, (float) dispersion, sampleCount);
         entry.setDetails(expiryShare, error);
+    }
+
+    private static int chooseAllowance(Certificate draft, double growthPerTick) {
+        return growthPerTick * MAX_RISING_TICKS >= draft.getPlannedBorder()
+                ? EXACT_REPORT_ALLOWANCE
+                : SLOW_KEY_ALLOWANCE;
     }
 
     /** Subtracts from {@code entry} its expected part of {@code expiredWeight}, which is {@code expiredShare} of the total. */
@@ -284,6 +297,8 @@ final class Estimator {
             DIVISOR_DEVIATIONS,
             RISING_RATE_CHANGE,
             GUARD_PER_ROUNDING_ERROR,
+            MAX_RISING_TICKS,
+            SLOW_KEY_ALLOWANCE,
             MIN_JUMP_STEPS,
             POWER_OF_TWO_BIAS,
             SlackLevel.MIN_SILENT_AT_EXPIRY,

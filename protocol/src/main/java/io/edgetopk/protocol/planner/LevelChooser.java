@@ -27,13 +27,13 @@ final class LevelChooser {
     private static final double REPLAN_DEVIATIONS = 1.5;
 
     /** What an early plan costs, relative to one that is due. */
-    private static final double EARLY_PLAN_SHARE = 0.45;
+    private static final double EARLY_PLAN_SHARE = 0.6;
 
     /** The rules of a typical plan. */
     private static final double RULE_BITS = 250;
 
-    /** A jump fails a proof if it ends within a key's slack, which is two widths. About half of them are foreseen. */
-    private static final double JUMP_WIDTHS = 1;
+    /** A jump fails a proof if it ends within a key's slack, which is this many widths. */
+    private static final double JUMP_WIDTHS = 2;
 
     /**
      * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many

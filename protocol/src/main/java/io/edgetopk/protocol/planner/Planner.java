@@ -66,7 +66,7 @@ public final class Planner {
     private static final double MIN_REFRESH_AGE = 0.5;
 
     /** The next tick's risk is noisy, and can fall again. So a new plan must save this multiple of its overhead in that tick. */
-    private static final double REPLAN_MARGIN = 1.25;
+    private static final double REPLAN_MARGIN = 1.4;
 
     /** With this many pairs expected to be unproved in the next tick, a plan is sent whatever it costs. */
     private static final double MAX_UNPROVED_PAIRS = 0.5;
