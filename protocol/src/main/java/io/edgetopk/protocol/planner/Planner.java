@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ public final class Planner {
     public record Decision(Targets targets, boolean urgent, Set<Key> unprovedKeys) {}
 
     private final YoungPlanner youngPlanner = new YoungPlanner();
-    private final TrendTracker trendTracker = new TrendTracker();
+    private final TrendTracker trendTracker;
     private final BorderPolicy borderPolicy = new BorderPolicy();
     private final WatchListTrimmer watchListTrimmer = new WatchListTrimmer();
     private Targets targets = Targets.NONE;
@@ -115,6 +116,11 @@ public final class Planner {
 
     /** What a new plan must save, from the latest allocation. A lower risk of a round is no reason for a review. */
     private double minSavedBits;
+
+    /** {@code runner} may run its tasks in parallel. */
+    public Planner(Consumer<List<Runnable>> runner) {
+        trendTracker = new TrendTracker(runner);
+    }
 
     public Decision update(PlannerInput input) {
         unchangedOutlook = null;

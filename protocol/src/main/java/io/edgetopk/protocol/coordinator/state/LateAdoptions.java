@@ -142,7 +142,7 @@ public final class LateAdoptions {
     void update(RankingState state, LongSupplier timeMs) {
         for (String siteId : List.copyOf(pendingIds)) {
             Adoption adoption = Objects.requireNonNull(adoptions.get(siteId));
-            RankedSite site = state.sites.get(siteId);
+            RankedSite site = state.findSite(siteId);
             if (site == null) {
                 continue;
             } else if (site.sequence > 0 && adoption.phase() == Phase.EXPECTED) {

@@ -21,6 +21,26 @@ class TickScheduleTest {
     }
 
     @Test
+    void tickIsLongerThanTheLatencyOfABacklogThatLastsForTwoTicks() {
+        for (int expectedTickMs : new int[] {1000, 1500}) {
+            schedule.addCommitSample(200, 1400);
+            schedule.addCommitSample(15, 15);
+            schedule.advance(schedule.getNextTickMs(), 0);
+            schedule.adaptTo(100);
+            assertThat(schedule.getTickMs()).isEqualTo(expectedTickMs);
+        }
+    }
+
+    @Test
+    void tickIsLongerThanTheDelayOfUnreadFramesBeforeAnyCommit() {
+        for (int expectedTickMs : new int[] {1000, 2250}) {
+            schedule.advance(schedule.getNextTickMs(), 2000);
+            schedule.adaptToLoad();
+            assertThat(schedule.getTickMs()).isEqualTo(expectedTickMs);
+        }
+    }
+
+    @Test
     void longTickIgnoresTheRoundTrip() {
         var adapted = new TickSchedule(new TickSettings(300, true), 0);
         for (int tick = 0; tick < 100; tick++) {
@@ -31,20 +51,20 @@ class TickScheduleTest {
 
     @Test
     void stallThatHasEndedDoesNotLengthenTheTick() {
-        schedule.addCommitSample(3900);
-        schedule.addCommitSample(15);
+        schedule.addCommitSample(3900, 3900);
+        schedule.addCommitSample(15, 15);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isEqualTo(1000);
     }
 
     @Test
     void tickIsLongerThanConsecutiveSlowCommitsUntilOneIsFast() {
-        schedule.addCommitSample(2100);
-        schedule.addCommitSample(2400);
+        schedule.addCommitSample(2100, 2100);
+        schedule.addCommitSample(2400, 2400);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isEqualTo(2250);
 
-        schedule.addCommitSample(15);
+        schedule.addCommitSample(15, 15);
         schedule.adaptTo(100);
         assertThat(schedule.getTickMs()).isLessThanOrEqualTo(1250);
     }
