@@ -217,7 +217,7 @@ end:
     :: d_step { COUNT(S) < MAX_COUNT -> sites[S].count++ }
     :: d_step { sites[S].count > 0 -> sites[S].count-- }
 
-    /* A keepalive; an exact count, which also wakes an offset; an entry that goes dormant; an evicted entry. */
+    /* A keepalive; an exact or a rounded count, which also wakes an offset; an entry that goes dormant; an evicted entry. */
 #ifdef FAULT_NO_WAKE
     :: d_step { CAN_REPORT(S) && sites[S].current.kind == OFFSET -> SEND_REPORT(S, OFFSET, sites[S].current.value) }
 #endif
@@ -226,6 +226,11 @@ end:
         SEND_REPORT(S, sites[S].current.kind, sites[S].current.value)
     }
     :: d_step { CAN_REPORT(S) -> SEND_REPORT(S, ENTRY, COUNT(S)) }
+#ifdef FAULT_ROUND_OUT_OF_BOUNDS
+    :: d_step { CAN_REPORT(S) && COUNT(S) < MAX_COUNT -> SEND_REPORT(S, ENTRY, COUNT(S) + 1) }
+#else
+    :: d_step { CAN_REPORT(S) && COUNT(S) >= GUARD -> SEND_REPORT(S, ENTRY, COUNT(S) - GUARD) }
+#endif
     :: d_step { CAN_REPORT(S) && sites[S].current.kind == ENTRY -> SEND_REPORT(S, OFFSET, COUNT(S)) }
     :: d_step { CAN_REPORT(S) && sites[S].current.kind == ENTRY && COUNT(S) <= BORDER -> SEND_REPORT(S, UNTRACKED, 0) }
 

@@ -14,13 +14,8 @@ final class CostModel {
     /** For each byte of a URL path under DEFLATE. */
     static final double NAME_BITS_PER_BYTE = 4;
 
-    /** A datagram takes 400 bits with its retransmissions. The rest is a charge on the number of messages. */
-    private static final double MESSAGE_BITS = 550;
-    /** A ranking bears that cost divided by the number of rankings to this power, because they need their plans at different times. */
-    private static final double MESSAGE_SHARING_EXPONENT = 0.25;
-
-    /** What a ranking adds to a frame of plans. */
-    private static final double PLAN_HEADER_BITS = 40;
+    /** A datagram takes 440 bits with its headers and retransmissions. The rest is a charge on the number of messages. */
+    private static final double MESSAGE_BITS = 600;
 
     /** A round takes 1,500 bits. The rest is a charge on its delay. */
     private static final double ROUND_BITS = 10_000;
@@ -71,8 +66,7 @@ final class CostModel {
         double load = Math.min(1, (double) siteCount * input.rankingCount() / MAX_LEADER_CERTIFICATES);
         double leaderBits = MAX_LEADER_BITS * load * load;
 
-        planBits =
-                MESSAGE_BITS / Math.pow(input.rankingCount(), MESSAGE_SHARING_EXPONENT) + PLAN_HEADER_BITS + leaderBits;
+        planBits = MESSAGE_BITS + leaderBits;
         roundBits = ROUND_BITS + PLANS_PER_ROUND * leaderBits;
     }
 

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * @param reachableResult what those of the reachable sites prove
  * @param hasDormantCapacity false if the coordinator may hold no more dormant keys
  * @param sharedLevels the step level of each key whose increments the sites report anyway, for another ranking
- * @param rankingCount how many rankings share the leader and its messages
+ * @param rankingCount how many rankings share the leader
  */
 public record PlannerInput(
         List<Site> sites,

@@ -49,10 +49,14 @@ final class Projection {
 
     /** Returns the index with the {@code rank}-th largest {@link #getBandLower}, counting from 1. */
     int findIndexByBandLower(int rank) {
-        int[] indexes = new int[lower.length];
-        Arrays.setAll(indexes, index -> index);
-        IntArrays.mergeSort(indexes, (first, second) -> Double.compare(getBandLower(second), getBandLower(first)));
-        return indexes[rank - 1];
+        double[] sorted = new double[lower.length];
+        Arrays.setAll(sorted, this::getBandLower);
+        Arrays.sort(sorted);
+        int index = 0;
+        while (getBandLower(index) != sorted[sorted.length - rank] && index + 1 < sorted.length) {
+            index++;
+        }
+        return index;
     }
 
     /** Returns by how much the key at {@code first} is certain to lead that at {@code second}, apart from their slack. */

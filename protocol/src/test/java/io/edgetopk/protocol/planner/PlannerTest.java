@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The planner against sites that adopt its plans at once. A tick runs rounds until the planner needs none. */
@@ -42,6 +43,8 @@ class PlannerTest {
     private final Random random = new Random(1);
     private Targets targets = Targets.NONE;
     private int maxCapacity = 10_000;
+    private int rankingCount = 1;
+    private int k = K;
     private long nowMs;
     private int roundCount;
     private int planCount;
@@ -91,6 +94,47 @@ class PlannerTest {
         runTicks(100, Map.of("a", 9000, "b", 2000, "c", 2000));
         assertThat(getTarget("a").guard()).isGreaterThan(SlackLevel.EXACT);
         assertThat(List.of(getTarget("b"), getTarget("c"))).allMatch(target -> target.guard() == SlackLevel.EXACT);
+    }
+
+    @Test
+    void driftingRankingHasExactRoundedAndSilentKeys() {
+        PlannerTest test = runDriftingRanking(1);
+
+        assertThat(test.targets.watchList().values())
+                .extracting(Target::guard)
+                .contains(SlackLevel.EXACT)
+                .anyMatch(level -> level >= SlackLevel.MIN_STEP && level <= SlackLevel.MAX_STEP)
+                .anyMatch(level -> level > SlackLevel.MAX_STEP);
+        assertThat(test.roundCount).isLessThan(4);
+    }
+
+    @Test
+    void busyLeaderSendsFewerPlans() {
+        int lightLoadPlanCount = runDriftingRanking(1).planCount;
+        assertThat(lightLoadPlanCount).isGreaterThan(10);
+        assertThat(runDriftingRanking(8000).planCount).isLessThan(lightLoadPlanCount * 3 / 4);
+    }
+
+    /** Returns the fixture after 400 ticks, with the plans and rounds of the last 300. */
+    private static PlannerTest runDriftingRanking(int rankingCount) {
+        PlannerTest test = new PlannerTest();
+        test.rankingCount = rankingCount;
+        test.k = 100;
+        double[] rates = IntStream.rangeClosed(1, 150)
+                .mapToDouble(rank -> 10_000.0 / rank)
+                .toArray();
+        for (int tick = 0; tick < 400; tick++) {
+            if (tick == 100) {
+                test.planCount = test.roundCount = 0;
+            }
+            Map<String, Integer> tickRates = new HashMap<>();
+            for (int index = 0; index < rates.length; index++) {
+                rates[index] *= Math.exp(0.03 * test.random.nextGaussian());
+                tickRates.put("k" + index, (int) rates[index] + 20);
+            }
+            test.runTicks(1, tickRates);
+        }
+        return test;
     }
 
     @Test
@@ -194,7 +238,7 @@ class PlannerTest {
                 0,
                 true,
                 Map.of(),
-                1,
+                rankingCount,
                 1500,
                 nowMs));
         boolean isChanged = !decision.targets().equals(targets);
@@ -217,7 +261,7 @@ class PlannerTest {
 
     private VerificationResult verify() {
         verifier.replaceAll(sites.stream().collect(Collectors.toMap(site -> site.id, site -> site.certificate)));
-        return verifier.verify(K, false);
+        return verifier.verify(k, false);
     }
 
     private Target getTarget(String key) {

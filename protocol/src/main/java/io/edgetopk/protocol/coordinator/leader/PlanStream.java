@@ -154,8 +154,7 @@ final class PlanStream {
 
     private Plan computePlan(RankingPlanner.Decision decision) {
         Certificate draft = PlanCodec.adoptInPool(committed.get(), plans, rowPool);
-        PlanBuilder.Delta delta =
-                decision.builder().computeDelta(draft, decision.isUrgent(), keyByteBudget);
+        PlanBuilder.Delta delta = decision.builder().computeDelta(draft, decision.isUrgent(), keyByteBudget);
         draft.releaseEntries();
         planIncomplete = !delta.complete() || decision.isAdditive();
         return decision.isAdditive() ? delta.plan().retainWatchRules() : delta.plan();
