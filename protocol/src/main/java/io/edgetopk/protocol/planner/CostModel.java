@@ -29,7 +29,7 @@ final class CostModel {
     private static final double PLANS_PER_ROUND = 4;
 
     /** An index, a sign and a cell. */
-    private static final double REPAIR_BITS = 11;
+    private static final double REPAIR_BITS = 10;
 
     /** The error of the slope adds this part to the variance of a residual. */
     private static final double SLOPE_ERROR_VARIANCE = 0.15;
@@ -38,7 +38,7 @@ final class CostModel {
     private static final double DRIFT_VARIANCE = 6;
 
     /** What a rounded count takes beyond its entropy, because rounding disturbs the slope, with a charge for decoding it in every tick. */
-    private static final double ROUNDED_EXTRA_BITS = 0.4;
+    private static final double ROUNDED_EXTRA_BITS = 0.7;
 
     /** What a rare event takes beyond the logarithm of its mean interval. */
     private static final double RARE_EVENT_EXTRA_BITS = 2.3;

@@ -17,7 +17,7 @@ final class Forecast {
     static final double BAND_DEVIATIONS = 2;
 
     /** The same for the decision to watch a key, without the measured scale. */
-    private static final double WATCH_DEVIATIONS = 2;
+    private static final double WATCH_DEVIATIONS = 1.5;
 
     /** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
     private static final double LOGISTIC_SLOPE = 1.8;
@@ -28,14 +28,11 @@ final class Forecast {
     /** All sites can drift the same way within their guards. This part of the guards is the deviation that this adds to a total. */
     private static final double HIDDEN_DRIFT_SHARE = 0.15;
 
-    /** Rounding and uneven load add to the error of one tick, and do not accumulate. This part of its measured scale lasts. */
-    private static final double LASTING_SCALE_SHARE = 0.6;
-
     /**
      * A key without a rule counts as unproved once it is within this many deviations of another. A probability would overstate that risk,
      * because the sites make a key exact by themselves if it rises fast.
      */
-    private static final double UNWATCHED_DEVIATIONS = 1.5;
+    private static final double UNWATCHED_DEVIATIONS = 1.2;
 
     /** Most jumps end near rank k: their number in a gap grows with this power of its rank. */
     private static final double JUMP_RANK_EXPONENT = 2;
@@ -166,7 +163,8 @@ final class Forecast {
 
     Projection project(int ticks) {
         double expiredTicks = expiries.getExpiredTicks(ticks);
-        double scale = errors.getScale() * (LASTING_SCALE_SHARE + (1 - LASTING_SCALE_SHARE) / Math.max(1, ticks));
+        // Rounding, repairs and uneven load add to the error of one tick, and hardly accumulate.
+        double scale = 1 + (errors.getScale() - 1) / Math.max(1, ticks);
         var projection = new Projection(ticks, trends.size());
         for (int index = 0; index < trends.size(); index++) {
             Trend trend = trends.get(index);

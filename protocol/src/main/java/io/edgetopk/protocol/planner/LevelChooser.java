@@ -43,7 +43,7 @@ final class LevelChooser {
 
     private static final double DISTANT_GUARD_SHARE = 0.005;
     /** The part for a key that is not ranked. Without a rule, its guard would be wider still. */
-    private static final double UNRANKED_GUARD_SHARE = 0.25;
+    private static final double UNRANKED_GUARD_SHARE = 0.1;
 
     /** An expiry that is not forecast can bring a key this part of its total closer to rank k. */
     private static final double UNFORECAST_EXPIRY_SHARE = 0.05;

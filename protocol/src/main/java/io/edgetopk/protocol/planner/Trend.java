@@ -15,6 +15,9 @@ final class Trend {
     /** A guard hides a change of rate for at most about this many ticks. */
     private static final int MAX_HIDDEN_TICKS = 20;
 
+    /** Slopes smooth a drifting rate, so the variance of its change is this multiple of that of theirs. */
+    private static final double DRIFT_PER_VOLATILITY = 2;
+
     /** The variance of a slope, relative to that of one tick's growth. */
     private static final double SLOPE_ERROR = 0.1;
 
@@ -148,6 +151,6 @@ final class Trend {
     /** Adds the noise, the error of the rate, and a random walk of the rate. */
     private double computeVariance(double rate, double noiseVariance, double ticks, double lagTicks) {
         return noiseVariance * ticks * (1 + SLOPE_ERROR * ticks)
-                + volatility * rate * rate * ticks * ticks * (ticks / 3 + lagTicks);
+                + DRIFT_PER_VOLATILITY * volatility * rate * rate * ticks * ticks * (ticks / 3 + lagTicks);
     }
 }

@@ -29,8 +29,8 @@ public enum Feature {
     /** The messages of idle sites were checked. */
     SILENCE,
     BULK_LANE,
-    /** A certificate was true only by the rounding error of a sum of weights. */
-    ROUNDED_WEIGHTS,
+    /** A certificate was true only by the rounding error of a count. */
+    ROUNDED_COUNTS,
     /** A certificate was true only by the entry of a locator of 32 bits. */
     FULL_LOCATORS,
     /** The same with so few bits that names collide. */

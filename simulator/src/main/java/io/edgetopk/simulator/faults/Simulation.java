@@ -194,7 +194,7 @@ public final class Simulation {
             }
         }
         if (context.checker.hasHadRoundedCount()) {
-            features.add(Feature.ROUNDED_WEIGHTS);
+            features.add(Feature.ROUNDED_COUNTS);
         }
         if (context.sites.stream().anyMatch(site -> site.getNode().getHost().hasUsedBulkLane())) {
             features.add(Feature.BULK_LANE);
