@@ -20,6 +20,14 @@ final class CostModel {
     /** A round takes 1,500 bits. The rest is a charge on its delay. */
     private static final double ROUND_BITS = 10_000;
 
+    /**
+     * That charge is added again for each so many sites, up to the second number. With more sites, a round more often waits for a
+     * lost packet, and late reports give a tick several verifications, each of which can meet a near-tie.
+     */
+    private static final double SITES_PER_ROUND_CHARGE = 60;
+
+    private static final int MAX_CHARGED_SITES = 400;
+
     /** The charge on the leader's work for a plan. It grows with the square of the certificates, up to this many. */
     private static final double MAX_LEADER_BITS = 1600;
 
@@ -67,7 +75,8 @@ final class CostModel {
         double leaderBits = MAX_LEADER_BITS * load * load;
 
         planBits = MESSAGE_BITS + leaderBits;
-        roundBits = ROUND_BITS + PLANS_PER_ROUND * leaderBits;
+        roundBits = ROUND_BITS * (1 + Math.min(siteCount, MAX_CHARGED_SITES) / SITES_PER_ROUND_CHARGE)
+                + PLANS_PER_ROUND * leaderBits;
     }
 
     int getSiteCount() {
