@@ -51,10 +51,11 @@ final class LevelChooser {
     /** A guard holds in a forecast expiry too if the key stays this many such guards from all others. */
     private static final double FAR_GUARDS = 3;
 
-    /** An order rule takes two bytes whenever its neighbors change, so it needs a horizon and a guard of at least these. */
-    private static final int MIN_ORDERED_HORIZON_TICKS = 18;
+    /** The order rule serves pairs with a guard, and its slack is at least the narrowest one. */
+    private static final int MIN_ORDERED_LEVEL = SlackLevel.MAX_STEP + 1;
 
-    private static final int MIN_ORDERED_LEVEL = SlackLevel.findLevel(4);
+    /** Guards that take less than this part of their gap imply the order. */
+    private static final double MIN_ORDERED_GAP_SHARE = 0.3;
 
     /** The order rule's slack is this part of the sum of the two guards. */
     private static final double ORDERED_SHARE = 0.5;
@@ -72,7 +73,7 @@ final class LevelChooser {
         this.horizonTicks = horizonTicks;
         forecastsExpiry = forecasts.get(0).includesExpiries();
         hasWindow = forecasts.get(0).hasWindow();
-        allowsOrderRules = forecasts.size() == 1 && horizonTicks >= MIN_ORDERED_HORIZON_TICKS;
+        allowsOrderRules = forecasts.size() == 1;
         allowsCrossing = !forecasts.get(0).needsExactRanks();
     }
 
@@ -101,7 +102,7 @@ final class LevelChooser {
         return best;
     }
 
-    /** Returns {@code target} with the order rule, if the two guards alone would risk more than the rule costs. */
+    /** Returns {@code target} with the order rule, if the two guards take much of the gap. The rule leaves the rest as the reserve. */
     Target addOrderRule(RankGap gap, Target target, Target predecessorTarget) {
         Trend predecessor = gap.predecessor;
         if (predecessor == null
@@ -113,8 +114,8 @@ final class LevelChooser {
         double slack = Math.max(
                 ORDERED_SHARE * guardSum,
                 (predecessor.getWidth(MIN_ORDERED_LEVEL) + gap.trend.getWidth(MIN_ORDERED_LEVEL)) / 2);
-        if (estimateEarlyPlanBits(gap.above, guardSum) - estimateEarlyPlanBits(gap.above, slack)
-                < CostModel.ASSIGNMENT_BITS) {
+        if (slack >= guardSum
+                || guardSum < MIN_ORDERED_GAP_SHARE * gap.above.closest().getSafeDistance()) {
             return target;
         }
         // The margin keeps two equal guards from giving the level below theirs.

@@ -36,6 +36,9 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
     private static final int K = 3;
 
+    /** The relative change of a rate in a tick. */
+    private static final double DRIFT = 0.03;
+
     private final Planner planner = new Planner(tasks -> tasks.forEach(Runnable::run));
     private final DormantKeys dormantKeys = new DormantKeys();
     private final Verifier verifier = new Verifier(dormantKeys, Locators.createForCluster(1));
@@ -98,7 +101,7 @@ class PlannerTest {
 
     @Test
     void driftingRankingHasExactRoundedAndSilentKeys() {
-        PlannerTest test = runDriftingRanking(1);
+        PlannerTest test = runZipfRanking(1, DRIFT);
 
         assertThat(test.targets.watchList().values())
                 .extracting(Target::guard)
@@ -109,14 +112,24 @@ class PlannerTest {
     }
 
     @Test
+    void steadyNeighborsKeepTheirOrderByTheOrderRule() {
+        PlannerTest test = runZipfRanking(1, 0);
+
+        assertThat(test.sites)
+                .allMatch(site -> site.certificate.entries().stream()
+                        .anyMatch(entry -> entry.predecessor() != Rule.NO_PREDECESSOR));
+        assertThat(test.roundCount).isZero();
+    }
+
+    @Test
     void busyLeaderSendsFewerPlans() {
-        int lightLoadPlanCount = runDriftingRanking(1).planCount;
+        int lightLoadPlanCount = runZipfRanking(1, DRIFT).planCount;
         assertThat(lightLoadPlanCount).isGreaterThan(10);
-        assertThat(runDriftingRanking(8000).planCount).isLessThan(lightLoadPlanCount * 3 / 4);
+        assertThat(runZipfRanking(8000, DRIFT).planCount).isLessThan(lightLoadPlanCount * 3 / 4);
     }
 
     /** Returns the fixture after 400 ticks, with the plans and rounds of the last 300. */
-    private static PlannerTest runDriftingRanking(int rankingCount) {
+    private static PlannerTest runZipfRanking(int rankingCount, double drift) {
         PlannerTest test = new PlannerTest();
         test.rankingCount = rankingCount;
         test.k = 100;
@@ -129,7 +142,7 @@ class PlannerTest {
             }
             Map<String, Integer> tickRates = new HashMap<>();
             for (int index = 0; index < rates.length; index++) {
-                rates[index] *= Math.exp(0.03 * test.random.nextGaussian());
+                rates[index] *= Math.exp(drift * test.random.nextGaussian());
                 tickRates.put("k" + index, (int) rates[index] + 20);
             }
             test.runTicks(1, tickRates);
