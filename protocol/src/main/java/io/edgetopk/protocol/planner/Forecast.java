@@ -19,6 +19,9 @@ final class Forecast {
     /** The same for the decision to watch a key, without the measured scale. */
     private static final double WATCH_DEVIATIONS = 1.5;
 
+    /** Up to this level, the reachable sites' slack is nothing beside the guards of lost ones, and no round or plan narrows it for them. */
+    static final int MAX_NEGLIGIBLE_LEVEL = SlackLevel.findLevel(1.0 / 256);
+
     /** Errors follow a logistic distribution, whose tails suit changes of rate better than normal ones. This is its inverse scale. */
     private static final double LOGISTIC_SLOPE = 1.8;
 
@@ -193,14 +196,16 @@ final class Forecast {
             int second = order[position];
             Target target = watchList.get(trends.get(second).key);
             double secondSlack = getSlack(second, target, hasExpiry);
-            double slack = getSlack(first, watchList.get(trends.get(first).key), hasExpiry) + secondSlack;
+            Target firstTarget = watchList.get(trends.get(first).key);
+            double slack = getSlack(first, firstTarget, hasExpiry) + secondSlack;
             if (target == null && secondSlack + trends.get(second).untracked > 0) {
                 double margin = UNWATCHED_DEVIATIONS
                         * (trends.get(first).getUncertainty(1, 0, 0)
                                 + trends.get(second).getUncertainty(1, 0, 0));
                 pairCount += next.getLead(first, second) - margin < slack ? 1 : 0;
                 continue;
-            } else if (slack == 0) {
+            } else if (slack == 0
+                    || (includesLost && isNegligible(first, firstTarget) && isNegligible(second, target))) {
                 continue;
             } else if (target != null && trends.get(first).key.equals(target.predecessor())) {
                 double pairWidth = trends.get(first).getWidth(target.slack())
@@ -212,6 +217,29 @@ final class Forecast {
                     - (needsExactRanks ? 0 : getProbability((next.getLead(second, first) - slack) / deviation));
         }
         return pairCount;
+    }
+
+    /** Returns true if the lost sites leave two keys unordered now, whatever exact counts the others would report. */
+    boolean isBlockedByLostSites() {
+        if (!includesLost) {
+            return false;
+        }
+        Projection now = project(0);
+        for (int second = 1; second < trends.size(); second++) {
+            int first = Math.min(second, k) - 1;
+            double range = getSlack(first, targets[first], false)
+                    + getSlack(second, targets[second], false)
+                    + trends.get(first).untracked
+                    + trends.get(second).untracked;
+            if (Math.max(now.getLead(first, second), now.getLead(second, first)) + range < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isNegligible(int index, @Nullable Target target) {
+        return target == null ? trends.get(index).unwatchedSlack == 0 : target.guard() <= MAX_NEGLIGIBLE_LEVEL;
     }
 
     private double getLower(Trend trend, int ticks, double expiredTicks) {

@@ -163,8 +163,9 @@ final class LevelChooser {
 
             nextDeviation = Math.max(nextDeviation, next.deviation());
         }
+        double lostWidth = level > Forecast.MAX_NEGLIGIBLE_LEVEL ? gap.lostWidth : 0;
         double crossingBits = allowsCrossing && 2 * width <= nextDeviation
-                ? costs.getRoundBits() * gap.tieDensity * (4 * width + 2 * gap.lostWidth)
+                ? costs.getRoundBits() * gap.tieDensity * (4 * width + 2 * lostWidth)
                 : Double.POSITIVE_INFINITY;
         return Math.min(apartBits, crossingBits) / 2
                 + costs.getRoundBits() * gap.jumpDensity * horizonTicks * JUMP_WIDTHS * width;

@@ -188,17 +188,21 @@ public final class Planner {
                     && !isDormant(key, trends));
         }
 
-        boolean roundNeeded = !input.isProved() && !exactKeys.stream().allMatch(this::isExact);
+        boolean roundNeeded =
+                !input.isProved() && !exactKeys.stream().allMatch(key -> hasLevel(key, chooseExactLevel(input)));
+        // No round can prove what the lost sites leave open, so its rules can wait for the next review.
+        boolean isUrgent =
+                resolving || (!input.isProved() && forecasts.stream().noneMatch(Forecast::isBlockedByLostSites));
         Outlook outlook = new Outlook(input, trends, forecasts, exactKeys, new CostModel(input));
         unchangedOutlook = resolving ? null : outlook;
         double unprovedPairs = watchListFull ? 0 : estimateUnprovedPairs(forecasts, targets.watchList());
         double riskBits = unprovedPairs * outlook.costs().getRoundBits();
         boolean planNeeded = !limits.equals(targets.limits())
                 || unprovedPairs > MAX_UNPROVED_PAIRS
-                || (!watchListFull && (roundNeeded || (isAtRest && hasUnwatchedRange(input))));
+                || (!watchListFull && ((roundNeeded && isUrgent) || (isAtRest && hasUnwatchedRange(input))));
         if (!planNeeded && riskBits <= minSavedBits && input.nowMs() - REVIEW_INTERVAL_MS < reviewedAtMs) {
             releaseCutIfStalled(input, watchListFull);
-            return new Decision(targets, !input.isProved(), exactKeys);
+            return new Decision(targets, isUrgent, exactKeys);
         }
         reviewedAtMs = input.nowMs();
         Limits nextLimits = resolving ? limits : limits.withExpiryLevel(chooseExpiryLevel(input));
@@ -212,10 +216,10 @@ public final class Planner {
                                 + minSavedBits;
         if (isUnprofitable || repeatsReactivation(outlook, nextLimits, allocation)) {
             releaseCutIfStalled(input, !isUnprofitable);
-            return new Decision(targets, !input.isProved(), exactKeys);
+            return new Decision(targets, isUrgent, exactKeys);
         }
         adoptAllocation(outlook, nextLimits, allocation);
-        return new Decision(targets, roundNeeded || resolving, exactKeys);
+        return new Decision(targets, resolving || (roundNeeded && isUrgent), exactKeys);
     }
 
     /**
@@ -249,6 +253,7 @@ public final class Planner {
 
     private static double estimateUnprovedPairs(List<Forecast> forecasts, Map<Key, Target> watchList) {
         return forecasts.stream()
+                .filter(forecast -> !forecast.isBlockedByLostSites())
                 .mapToDouble(forecast -> forecast.estimateUnprovedPairs(watchList))
                 .sum();
     }
@@ -273,6 +278,7 @@ public final class Planner {
                 .allocate(
                         new Constraints(
                                 outlook.exactKeys(),
+                                chooseExactLevel(outlook.input()),
                                 mayWiden,
                                 CapacityPolicy.chooseWatchCapacity(outlook.input(), limits),
                                 CapacityPolicy.chooseOptionalCapacity(outlook.input(), limits)),
@@ -336,7 +342,9 @@ public final class Planner {
         } else if (!targets.watchList().keySet().containsAll(result.unprovedKeys())) {
             return RoundCause.UNWATCHED_KEY;
         }
-        return result.unprovedKeys().stream().allMatch(this::isExact) ? RoundCause.LATE_SITE : RoundCause.SLACK;
+        return result.unprovedKeys().stream().allMatch(key -> hasLevel(key, SlackLevel.EXACT))
+                ? RoundCause.LATE_SITE
+                : RoundCause.SLACK;
     }
 
     /** The ranking over all sites is left out if it is the same, or if the lost sites' borders alone leave it unproved. */
@@ -402,8 +410,15 @@ public final class Planner {
                                 && !targets.watchList().containsKey(bounds.key()));
     }
 
-    private boolean isExact(Key key) {
+    /** What a lost site leaves open stays open, so asking for unrounded sums for it would be a round in every tick. */
+    private static int chooseExactLevel(PlannerInput input) {
+        return input.reachableResult().isProved() && !input.exactCounts()
+                ? Forecast.MAX_NEGLIGIBLE_LEVEL
+                : SlackLevel.EXACT;
+    }
+
+    private boolean hasLevel(Key key, int maxLevel) {
         Target target = targets.watchList().get(key);
-        return target != null && target.guard() == SlackLevel.EXACT;
+        return target != null && target.guard() <= maxLevel;
     }
 }

@@ -71,11 +71,11 @@ final class SlackAllocator {
     /**
      * What an allocation must respect.
      *
-     * @param exactKeys keys that get no slack
+     * @param exactKeys keys that get no slack, or as little as {@code exactLevel}
      * @param mayWiden false within a resolution, which ends only if bounds keep narrowing
      * @param optionalCapacity beyond this length, the list takes only keys without whose rules the order could be unproved
      */
-    record Constraints(Set<Key> exactKeys, boolean mayWiden, int capacity, int optionalCapacity) {}
+    record Constraints(Set<Key> exactKeys, int exactLevel, boolean mayWiden, int capacity, int optionalCapacity) {}
 
     private final List<Forecast> forecasts;
     private final Map<Key, Target> current;
@@ -199,7 +199,7 @@ final class SlackAllocator {
     private int getMaxLevel(Trend trend, Constraints constraints) {
         Target old = current.get(trend.key);
         if (constraints.exactKeys().contains(trend.key)) {
-            return SlackLevel.EXACT;
+            return constraints.exactLevel();
         }
         return old == null || constraints.mayWiden() ? SlackLevel.MAX : old.guard();
     }
