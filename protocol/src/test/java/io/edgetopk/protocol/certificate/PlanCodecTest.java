@@ -25,7 +25,7 @@ class PlanCodecTest {
     void levelChangeTakesUnderOneByte() {
         Payload encoded = PlanCodec.encode(LEVEL_CHANGES, BASE);
 
-        assertThat(PlanCodec.decode(encoded, BASE, key -> key)).isEqualTo(LEVEL_CHANGES);
+        assertThat(PlanCodec.decode(encoded, BASE)).isEqualTo(LEVEL_CHANGES);
         assertThat(encoded.bytes().length)
                 .isLessThan(LEVEL_CHANGES.assignments().size());
     }
@@ -35,7 +35,7 @@ class PlanCodecTest {
         Certificate evictedAndAppended =
                 createCertificate(IntStream.rangeClosed(1, 1100).filter(handle -> handle % 10 == 0 || handle % 3 == 0));
 
-        assertThat(PlanCodec.decode(PlanCodec.encode(LEVEL_CHANGES, BASE), evictedAndAppended, key -> key))
+        assertThat(PlanCodec.decode(PlanCodec.encode(LEVEL_CHANGES, BASE), evictedAndAppended))
                 .isEqualTo(LEVEL_CHANGES);
     }
 
@@ -43,11 +43,10 @@ class PlanCodecTest {
     void changesBeyondTheWatchedEntriesAreIgnored() {
         Payload encoded = PlanCodec.encode(LEVEL_CHANGES, BASE);
 
-        assertThat(PlanCodec.decode(encoded, createCertificate(IntStream.rangeClosed(1, 75)), key -> key)
+        assertThat(PlanCodec.decode(encoded, createCertificate(IntStream.rangeClosed(1, 75)))
                         .assignments())
                 .isEqualTo(LEVEL_CHANGES.assignments().subList(0, 2));
-        assertThat(PlanCodec.decode(encoded, Certificate.EMPTY, key -> key).assignments())
-                .isEmpty();
+        assertThat(PlanCodec.decode(encoded, Certificate.EMPTY).assignments()).isEmpty();
     }
 
     private static Certificate createCertificate(IntStream handles) {

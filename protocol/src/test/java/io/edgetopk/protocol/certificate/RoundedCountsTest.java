@@ -138,8 +138,7 @@ class RoundedCountsTest {
                 : Coverage.createAllTime(total);
         CertificateBuilder.Result result = builder.build(
                 plans, new MapCut(counts, coverage, null, false), kind, 1, new KeyBudget(1 << 20, 1 << 20, 1 << 20));
-        certificate = DiffCodec.decode(
-                        List.of(PlanCodec.adopt(certificate, plans, key -> key)), result.payload(), index -> key -> key)
+        certificate = DiffCodec.decode(List.of(PlanCodec.adopt(certificate, plans)), result.payload())
                 .get(0)
                 .certificate();
         for (Entry entry : certificate.entries()) {
