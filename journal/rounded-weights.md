@@ -1,5 +1,7 @@
 # Rounding sums of weights
 
+[Levels](quantized-counts.md) have since replaced the fixed precision.
+
 ## Problem
 An exact count by bytes took 23 bits, against 5 for requests, and `heavy` was the dearest of six rankings. The order needs only enough
 bits to tell neighbors apart. A rounding error is part of the certified bounds, so it can cost a round but never a wrong answer.
