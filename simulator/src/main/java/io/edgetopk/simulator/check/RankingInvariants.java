@@ -317,6 +317,7 @@ public final class RankingInvariants {
                 checkStaleFlags(answer, entry.stampedAtUs());
                 answer.sites().forEach(site -> checkGap(answer, site));
                 answer.sites().forEach(site -> checkBackfill(ranking, answer, site));
+                answer.sites().forEach(site -> checkRetiredSite(ranking, answer, site));
                 windowInvariants.checkAnswer(answer, Clock.toTrueEpochMs(entry.stampedAtUs()));
             }
         }
@@ -346,6 +347,27 @@ public final class RankingInvariants {
                         throw new PromiseViolation("P4 backfill: version=" + answer.version() + " omits " + event
                                 + " outside the gap of " + site);
                     });
+        }
+    }
+
+    /** A retired site never catches up, so a backfill that has none of its events must state the gap. */
+    private void checkRetiredSite(RankingStatus ranking, Answer answer, Answer.Site site) {
+        ExpectedLog log = getExpectedLog(site.id());
+        if (site.state() != Answer.SiteState.RETIRED) {
+            log.recordActiveWatermark(site.watermark());
+        } else if (ranking.backfill() != null
+                && site.watermark() == 0
+                && site.gapFirst() == LateAdoptions.NO_GAP
+                && !ExpectedLog.isKeptLog(site.id())
+                && !log.hasReplacedDisk()
+                && !hasLackedLabels(site.id())) {
+            long fromMs = answer.sites().stream()
+                    .mapToLong(Answer.Site::windowStartMs)
+                    .reduce(ranking.getCountedFromMs(), Math::max);
+            log.findEventBeforeRetirement(fromMs).ifPresent(event -> {
+                throw new PromiseViolation(
+                        "P4 backfill: version=" + answer.version() + " omits " + event + " of the retired " + site);
+            });
         }
     }
 
@@ -412,7 +434,8 @@ public final class RankingInvariants {
             // A backfill lowers it, and a restored disk can lack the last steps of that.
             ExpectedLog expectedLog = getExpectedLog(before.id());
             boolean isBackfilled = expectedLog.hasRetainedRecords()
-                    && (after.first() < before.first() || expectedLog.hasReplacedDisk());
+                    && (after.first() < before.first()
+                            || (expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after)));
             boolean isFirstChanged =
                     before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
             if (after.generation() == before.generation()
@@ -427,6 +450,18 @@ public final class RankingInvariants {
                         "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
             }
         }
+    }
+
+    /** Returns true if {@code after} neither counts nor flags an event since the creation that {@code before} has counted. */
+    private boolean dropsUnflaggedEvent(Answer.Site before, Answer.Site after) {
+        long endPosition = after.gapFirst() == LateAdoptions.NO_GAP ? after.first() : after.gapFirst();
+        ExpectedLog log = getExpectedLog(after.id());
+        return !isRebuilt
+                && endPosition > before.first()
+                && log.findEventBefore(before.first(), adoptedAtUs, after.windowStartMs())
+                        .isEmpty()
+                && log.findEventBefore(endPosition, adoptedAtUs, after.windowStartMs())
+                        .isPresent();
     }
 
     private void checkLostLogs(Answer answer) {
