@@ -21,6 +21,8 @@ bytes vary by 10 between equal runs, with the packets that happen to be lost, so
 |---|---|---|---|---|---|
 | `six`, 400 sites | 284 | 257 | 0.017 | 0.008 | 1 |
 | `default` and `heavy`, 400 sites | 148 | 131 | 0.025 | 0 | 12 |
+| `six`, final code | 304 | 256 | 0.025 | 0.033 | 21 |
+| `one`, final code | 74.2 | 64.9 | 0 | 0.008 | 21 |
 | `one` | 72.6 | 62.8 | 0 | 0.008 | 1 |
 | `rankings-32`, 12 sites, 80 s | 1,658 | 1,161 | 0.163 | 0.113 | 1 |
 | `flash-crowd`, 12 sites | 165 | 102 | 0 | 0 | 11 |
@@ -30,7 +32,7 @@ bytes vary by 10 between equal runs, with the packets that happen to be lost, so
 | `live-channels`, 12 sites | 95 | 100 | 0.40 | 0.35 | 11 |
 | `new-hour`, 12 sites | 269 | 258 | 0.50 | 0.58 | 11 |
 
-Seeds 11 and 12 were not used for the main tuning. The rows were measured at several stages of the last adjustments. The figures after also have the finest shared increments and, in the rows of seed 1,
+Seeds 11 and 12 were used only for the last adjustments, and 21 for none. With 21, `six` went from 475 to 413 IP bytes/s and from 1.22 to 1.31 messages/s, and `one` from 171 to 157. The other rows were measured at several stages of the last adjustments. The figures after also have the finest shared increments and, in the rows of seed 1,
 the expiry of stopped keys: about 8 of the gain in `six`, and at least 150 in `rankings-32`. `six` at 400 sites went from 446 to 431 IP bytes/s, from 1.19 to 1.37 messages/s,
 and from a longest delay of 1.85 s to 1.82 s.
 
@@ -77,3 +79,6 @@ of theirs can be rounded, and each halving of the rounds costs one bit for each 
 ## Cost
 
 One allocation takes 3.4 ms for k = 100 on a loaded machine, at any number of sites. With 32 rankings that is 2.6% of a core. A site's reports in `six` have 441 due counts a second, not 464.
+
+`benchmarks/replay --sites 12 --warm-up 40 --seconds 40 --measured-seconds 40 --copies 25` gave 156 CPU ns an entry before and 151 after, or 121 and 129 without the collector and the compiler.
+That is one run each on a loaded machine, with other changes between the two builds, so it shows only that there is no large difference. The site's encoder was not timed.
