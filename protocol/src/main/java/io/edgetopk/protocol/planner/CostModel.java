@@ -14,16 +14,19 @@ final class CostModel {
     /** For each byte of a URL path under DEFLATE. */
     static final double NAME_BITS_PER_BYTE = 4;
 
-    /** A datagram takes 400 bits with its retransmissions. The rest is a charge on the number of messages. */
-    private static final double MESSAGE_BITS = 550;
-    /** A ranking bears that cost divided by the number of rankings to this power, because they need their plans at different times. */
-    private static final double MESSAGE_SHARING_EXPONENT = 0.25;
-
-    /** What a ranking adds to a frame of plans. */
-    private static final double PLAN_HEADER_BITS = 40;
+    /** A datagram takes 440 bits with its headers and retransmissions. The rest is a charge on the number of messages. */
+    private static final double MESSAGE_BITS = 600;
 
     /** A round takes 1,500 bits. The rest is a charge on its delay. */
     private static final double ROUND_BITS = 10_000;
+
+    /**
+     * That charge is added again for each so many sites, up to the second number. With more sites, a round more often waits for a
+     * lost packet, and late reports give a tick several verifications, each of which can meet a near-tie.
+     */
+    private static final double SITES_PER_ROUND_CHARGE = 60;
+
+    private static final int MAX_CHARGED_SITES = 400;
 
     /** The charge on the leader's work for a plan. It grows with the square of the certificates, up to this many. */
     private static final double MAX_LEADER_BITS = 1600;
@@ -34,7 +37,7 @@ final class CostModel {
     private static final double PLANS_PER_ROUND = 4;
 
     /** An index, a sign and a cell. */
-    private static final double REPAIR_BITS = 11;
+    private static final double REPAIR_BITS = 10;
 
     /** The error of the slope adds this part to the variance of a residual. */
     private static final double SLOPE_ERROR_VARIANCE = 0.15;
@@ -43,7 +46,7 @@ final class CostModel {
     private static final double DRIFT_VARIANCE = 6;
 
     /** What a rounded count takes beyond its entropy, because rounding disturbs the slope, with a charge for decoding it in every tick. */
-    private static final double ROUNDED_EXTRA_BITS = 0.4;
+    private static final double ROUNDED_EXTRA_BITS = 0.7;
 
     /** What a rare event takes beyond the logarithm of its mean interval. */
     private static final double RARE_EVENT_EXTRA_BITS = 2.3;
@@ -71,9 +74,9 @@ final class CostModel {
         double load = Math.min(1, (double) siteCount * input.rankingCount() / MAX_LEADER_CERTIFICATES);
         double leaderBits = MAX_LEADER_BITS * load * load;
 
-        planBits =
-                MESSAGE_BITS / Math.pow(input.rankingCount(), MESSAGE_SHARING_EXPONENT) + PLAN_HEADER_BITS + leaderBits;
-        roundBits = ROUND_BITS + PLANS_PER_ROUND * leaderBits;
+        planBits = MESSAGE_BITS + leaderBits;
+        roundBits = ROUND_BITS * (1 + Math.min(siteCount, MAX_CHARGED_SITES) / SITES_PER_ROUND_CHARGE)
+                + PLANS_PER_ROUND * leaderBits;
     }
 
     int getSiteCount() {

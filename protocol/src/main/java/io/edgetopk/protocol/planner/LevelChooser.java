@@ -27,13 +27,13 @@ final class LevelChooser {
     private static final double REPLAN_DEVIATIONS = 1.5;
 
     /** What an early plan costs, relative to one that is due. */
-    private static final double EARLY_PLAN_SHARE = 0.45;
+    private static final double EARLY_PLAN_SHARE = 0.6;
 
     /** The rules of a typical plan. */
     private static final double RULE_BITS = 250;
 
-    /** A jump fails a proof if it ends within a key's slack, which is two widths. About half of them are foreseen. */
-    private static final double JUMP_WIDTHS = 1;
+    /** A jump fails a proof if it ends within a key's slack, which is this many widths. */
+    private static final double JUMP_WIDTHS = 2;
 
     /**
      * A lost site's guards stay in the sum and block swaps that fall within them. So a guard is at most this many
@@ -43,7 +43,7 @@ final class LevelChooser {
 
     private static final double DISTANT_GUARD_SHARE = 0.005;
     /** The part for a key that is not ranked. Without a rule, its guard would be wider still. */
-    private static final double UNRANKED_GUARD_SHARE = 0.25;
+    private static final double UNRANKED_GUARD_SHARE = 0.1;
 
     /** An expiry that is not forecast can bring a key this part of its total closer to rank k. */
     private static final double UNFORECAST_EXPIRY_SHARE = 0.05;
@@ -51,10 +51,11 @@ final class LevelChooser {
     /** A guard holds in a forecast expiry too if the key stays this many such guards from all others. */
     private static final double FAR_GUARDS = 3;
 
-    /** An order rule takes two bytes whenever its neighbors change, so it needs a horizon and a guard of at least these. */
-    private static final int MIN_ORDERED_HORIZON_TICKS = 18;
+    /** The order rule serves pairs with a guard, and its slack is at least the narrowest one. */
+    private static final int MIN_ORDERED_LEVEL = SlackLevel.MAX_STEP + 1;
 
-    private static final int MIN_ORDERED_LEVEL = SlackLevel.findLevel(4);
+    /** Guards that take less than this part of their gap imply the order. */
+    private static final double MIN_ORDERED_GAP_SHARE = 0.3;
 
     /** The order rule's slack is this part of the sum of the two guards. */
     private static final double ORDERED_SHARE = 0.5;
@@ -72,7 +73,7 @@ final class LevelChooser {
         this.horizonTicks = horizonTicks;
         forecastsExpiry = forecasts.get(0).includesExpiries();
         hasWindow = forecasts.get(0).hasWindow();
-        allowsOrderRules = forecasts.size() == 1 && horizonTicks >= MIN_ORDERED_HORIZON_TICKS;
+        allowsOrderRules = forecasts.size() == 1;
         allowsCrossing = !forecasts.get(0).needsExactRanks();
     }
 
@@ -101,7 +102,7 @@ final class LevelChooser {
         return best;
     }
 
-    /** Returns {@code target} with the order rule, if the two guards alone would risk more than the rule costs. */
+    /** Returns {@code target} with the order rule, if the two guards take much of the gap. The rule leaves the rest as the reserve. */
     Target addOrderRule(RankGap gap, Target target, Target predecessorTarget) {
         Trend predecessor = gap.predecessor;
         if (predecessor == null
@@ -113,8 +114,8 @@ final class LevelChooser {
         double slack = Math.max(
                 ORDERED_SHARE * guardSum,
                 (predecessor.getWidth(MIN_ORDERED_LEVEL) + gap.trend.getWidth(MIN_ORDERED_LEVEL)) / 2);
-        if (estimateEarlyPlanBits(gap.above, guardSum) - estimateEarlyPlanBits(gap.above, slack)
-                < CostModel.ASSIGNMENT_BITS) {
+        if (slack >= guardSum
+                || guardSum < MIN_ORDERED_GAP_SHARE * gap.above.closest().getSafeDistance()) {
             return target;
         }
         // The margin keeps two equal guards from giving the level below theirs.
@@ -162,8 +163,9 @@ final class LevelChooser {
 
             nextDeviation = Math.max(nextDeviation, next.deviation());
         }
+        double lostWidth = level > Forecast.MAX_NEGLIGIBLE_LEVEL ? gap.lostWidth : 0;
         double crossingBits = allowsCrossing && 2 * width <= nextDeviation
-                ? costs.getRoundBits() * gap.tieDensity * (4 * width + 2 * gap.lostWidth)
+                ? costs.getRoundBits() * gap.tieDensity * (4 * width + 2 * lostWidth)
                 : Double.POSITIVE_INFINITY;
         return Math.min(apartBits, crossingBits) / 2
                 + costs.getRoundBits() * gap.jumpDensity * horizonTicks * JUMP_WIDTHS * width;
