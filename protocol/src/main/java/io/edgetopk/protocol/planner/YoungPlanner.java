@@ -127,8 +127,10 @@ final class YoungPlanner {
         Map<Key, Target> watchList = new LinkedHashMap<>();
         for (Bounds bounds : result.candidates()) {
             double upper = bounds.estimate() + borderRatio * (bounds.upper() - bounds.estimate());
-            boolean isNear = upper >= (current.containsKey(bounds.key()) ? RELEASE_RATIO : 1) * minCount
-                    && watchList.size() < MAX_NOISY_KEYS_PER_RANK * result.k();
+            boolean isWatched = current.containsKey(bounds.key());
+            // A round must keep the keys that the previous one has resolved, or two lists can alternate.
+            boolean isNear = upper >= (isWatched ? RELEASE_RATIO : 1) * minCount
+                    && (watchList.size() < MAX_NOISY_KEYS_PER_RANK * result.k() || (isWatched && !result.isProved()));
             boolean isNeeded = !isStart
                     && (upper >= REPLAN_RATIO * kthCount
                             || result.unprovedKeys().contains(bounds.key()));

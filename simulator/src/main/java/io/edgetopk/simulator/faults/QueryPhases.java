@@ -51,7 +51,7 @@ final class QueryPhases {
     /** The scan's background task, two ticks, and the rounds. */
     private static final long QUERY_TIMEOUT_US = 12 * SECOND_US;
 
-    /** Each step has a background task of up to 2 s, and can wait for a spill. */
+    /** For any progress. Each step has a background task of up to 2 s, and can wait for a spill, and a busy site needs hundreds. */
     private static final long BACKFILL_TIMEOUT_US = 30 * SECOND_US;
 
     private final SimulationContext context;
@@ -181,17 +181,40 @@ final class QueryPhases {
                         Labels.NONE,
                         RankingDefinition.NO_TTL,
                         maxBackfillMs / 1000 * 1000)));
-        liveness.waitUntil("a backfill without a gap", BACKFILL_TIMEOUT_US + liveness.getProgressTimeoutUs(), () -> {
-            RankingStatus ranking = context.checker.getRankings().get(name);
-            Answer answer = ranking == null || ranking.backfill() == null ? null : ranking.reachableAnswer();
-            return answer != null
-                    && context.getRunningSites().stream()
-                            .allMatch(running -> answer.sites().stream()
-                                    .anyMatch(site -> site.id().equals(running.getId())
-                                            && !site.stale()
-                                            && site.gapFirst() == LateAdoptions.NO_GAP));
-        });
+        while (!isFilled(name)) {
+            long unfilledCount = countUnfilledPositions(name);
+            liveness.waitUntil(
+                    "a backfill that ends without a gap, or progresses",
+                    BACKFILL_TIMEOUT_US + liveness.getProgressTimeoutUs(),
+                    () -> isFilled(name) || countUnfilledPositions(name) < unfilledCount);
+        }
         context.submitToLeader(Commands.deleteRanking(name));
+    }
+
+    private boolean isFilled(String rankingName) {
+        List<Answer.Site> sites = listFreshSites(rankingName);
+        return sites.size() == context.getRunningSites().size()
+                && sites.stream().allMatch(site -> site.gapFirst() == LateAdoptions.NO_GAP);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} until every running site is fresh in the ranking's answer. */
+    private long countUnfilledPositions(String rankingName) {
+        List<Answer.Site> sites = listFreshSites(rankingName);
+        return sites.size() == context.getRunningSites().size()
+                ? sites.stream().mapToLong(site -> site.first() - 1).sum()
+                : Long.MAX_VALUE;
+    }
+
+    private List<Answer.Site> listFreshSites(String rankingName) {
+        RankingStatus ranking = context.checker.getRankings().get(rankingName);
+        Answer answer = ranking == null || ranking.backfill() == null ? null : ranking.reachableAnswer();
+        return answer == null
+                ? List.of()
+                : answer.sites().stream()
+                        .filter(site -> !site.stale()
+                                && context.getRunningSites().stream()
+                                        .anyMatch(running -> running.getId().equals(site.id())))
+                        .toList();
     }
 
     private void cancelQueries(Liveness liveness) {

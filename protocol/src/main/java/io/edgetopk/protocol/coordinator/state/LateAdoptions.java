@@ -127,11 +127,10 @@ public final class LateAdoptions {
         long priorTimeMs = coverage.gaps().get(0).untilMs();
         if (ranking.hasBackfill() && priorTimeMs >= ranking.countedFromMs()) {
             return new Gap(1, priorTimeMs, coverage.first());
-        } else if (adoption != null && priorTimeMs >= getEarliestCreationMs()) {
-            return new Gap(
-                    adoption.gapFirst(),
-                    Math.min(adoption.endMs(), priorTimeMs),
-                    Math.max(adoption.gapFirst(), coverage.first()));
+        } else if (adoption != null
+                && adoption.gapFirst() < coverage.first()
+                && priorTimeMs >= getEarliestCreationMs()) {
+            return new Gap(adoption.gapFirst(), Math.min(adoption.endMs(), priorTimeMs), coverage.first());
         } else if (ranking.hasBackfill() || adoption != null) {
             long minFirst = adoption == null || ranking.hasBackfill() ? 1 : adoption.gapFirst();
             return new Gap(NO_GAP, OPEN_END, Math.max(minFirst, coverage.first()));
