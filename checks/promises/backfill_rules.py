@@ -37,6 +37,8 @@ def check_backfill(history: History, counter: WindowCounter, lifetime: RankingLi
         window_start_ms = parse_time_ms(answer.get("period_start", site.get("window_start")))
         events, _ = counter.get_events(log_id)
         unflagged_count = bisect.bisect_left(events, site.get("gap_first", site["first"]), key=operator.itemgetter(0))
+        if site["state"] == "retired" and not site["watermark"] and "gap_first" not in site:
+            unflagged_count = len(events)  # No later answer will count them.
         min_time_ms = max(promised_ms, window_start_ms)
         if omitted := next((event for event in events[:unflagged_count] if min_time_ms <= event[1] < end_ms), None):
             yield Finding("safety", "backfill-gap", f"{site} neither counts nor flags {omitted!r:.200}")

@@ -14,6 +14,12 @@ def hide_backfill_gap(history: History) -> None:
     site["first"] = site["watermark"]
 
 
+def hide_retired_site(history: History) -> None:
+    site = edit_ranking_answer(history, "filled", "topk")["sites"][0]
+    site.pop("gap_first", None)
+    site.update(state="retired", first=1, watermark=0)
+
+
 def shorten_backfill(history: History) -> None:
     edit_ranking_answer(history, "filled", "topk")["counted_from"] = "2100-01-01T00:00:00Z"
 
@@ -25,6 +31,7 @@ def count_events_before_backfill(history: History) -> None:
 PLANTED_BACKFILL_ERRORS: list[PlantedError] = [
     (hide_backfill_gap, "backfill-gap"),
     (hide_backfill_gap, "watermark-order"),
+    (hide_retired_site, "backfill-gap"),
     (shorten_backfill, "backfill-start"),
     (count_events_before_backfill, "backfill-start"),
 ]
