@@ -6,6 +6,6 @@
 
 **Cause.** The backfill had ended at position 17, but the published proof was older. For a site that had been absent, the gap began at its watermark at the creation, even where the backfill had passed that.
 
-**Fix.** That watermark applies only while the certificate's `first` is after it.
+**Fix.** That watermark applies only while the certificate's `first` is after it. A review found the same fault for a backfill that has reached position 1.
 
 **Test.** `LateAdoptionsTest.olderProof*`.

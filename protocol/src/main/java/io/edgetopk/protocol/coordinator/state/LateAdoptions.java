@@ -32,7 +32,7 @@ public final class LateAdoptions {
     static final long OPEN_END = Long.MAX_VALUE;
 
     /** Declaration order is part of the snapshot format. */
-    private enum Phase {
+    enum Phase {
         /** Reachable since the creation. Its first report removes it. */
         EXPECTED,
         ABSENT,
@@ -113,8 +113,11 @@ public final class LateAdoptions {
     Gap findGap(String siteId, Coverage coverage) {
         Adoption adoption = adoptions.get(siteId);
         adoption = adoption == null || adoption.phase() == Phase.EXPECTED ? null : adoption;
-        if (coverage.gaps().isEmpty() && adoption == null && ranking.hasBackfill()) {
-            // A reset empties the certificate, while the latest proof can be from the middle of the backfill.
+        boolean isAdoptionFilled =
+                adoption == null || (adoption.phase() == Phase.ADOPTED && coverage.first() <= adoption.gapFirst());
+        if (coverage.gaps().isEmpty() && isAdoptionFilled && ranking.hasBackfill()) {
+            // The backfill has reached position 1, or a reset has emptied the certificate. The latest proof can be from
+            // before that.
             return new Gap(NO_GAP, OPEN_END, coverage.first());
         } else if (coverage.gaps().isEmpty()) {
             // The directory of a site that has never reported can be merged in the middle of its backfill.

@@ -3,6 +3,8 @@ package io.edgetopk.protocol.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.util.List;
@@ -18,6 +20,26 @@ final class LateAdoptionsTest {
         LateAdoptions.Gap gap = new LateAdoptions(ranking).findGap("s1", Coverage.createAllTime(0));
 
         assertThat(gap.findFirst(241, 40_000)).isEqualTo(1);
+        assertThat(gap.findFirst(1, 40_000)).isEqualTo(LateAdoptions.NO_GAP);
+    }
+
+    @Test
+    void olderProofLacksWhatABackfillHasAddedDownToTheFirstPosition() {
+        var adoptions = new LateAdoptions(new RankingCatalog.Entry(
+                1, "r", RankingDefinition.fromFields(Map.of("window", "1m")), 100_000, Map.of(), 96_000, true));
+        var snapshot = new BitWriter();
+        snapshot.writeList(List.of("s1"), siteId -> {
+            snapshot.writeString(siteId);
+            snapshot.writeEnum(LateAdoptions.Phase.ADOPTED);
+            snapshot.writeUnsigned(21);
+            snapshot.writeLong(105_000);
+        });
+        adoptions.read(new BitReader(snapshot.toByteArray()));
+
+        LateAdoptions.Gap gap = adoptions.findGap("s1", Coverage.createAllTime(25));
+
+        assertThat(gap.findFirst(26, 40_000)).isEqualTo(1);
+        assertThat(gap.findFirst(15, 40_000)).isEqualTo(1);
         assertThat(gap.findFirst(1, 40_000)).isEqualTo(LateAdoptions.NO_GAP);
     }
 
