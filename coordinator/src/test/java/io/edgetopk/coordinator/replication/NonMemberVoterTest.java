@@ -27,10 +27,14 @@ class NonMemberVoterTest {
             List<String> members = List.of("a", "b", "c", "d");
             group.startJoiningReplica("d", members);
             group.blockAppendsAtChange(uninformed);
-            group.getReplica(leader)
-                    .setMembers(group.getAddresses(members))
-                    .handle((result, failure) -> result)
-                    .get();
+            // A request that fails before the change has begun leaves the leader its majority.
+            await().atMost(TestGroup.TIMEOUT).until(() -> {
+                group.getReplica(leader)
+                        .setMembers(group.getAddresses(members))
+                        .handle((result, failure) -> result)
+                        .get();
+                return group.getReplica(leader).createReport().collectMembers().containsKey("d");
+            });
             group.blockAppends(informed);
             var unused = group.getReplica(leader).submitCommand("only at d".getBytes(UTF_8));
             await().atMost(TestGroup.TIMEOUT).until(() -> !isLeader(group, leader));
