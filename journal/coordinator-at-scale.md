@@ -57,3 +57,11 @@ deoptimizes its code, and those runs started a recording at the kill. Another ru
 ## The third question
 
 Do the changes to the overloaded leader hold with a round trip, with sites on other machines and with rounded counts? They were measured on one machine without a round trip.
+
+## Neither size collapses, and neither holds 2 s
+
+One run each of `0ba1eea8`'s protocol, in the same set-up. [The manual](../docs/performance.md#scale) has the figures. All 2,137 and 39,665 versions were exact.
+
+- At 4,000 x 6 the delay was 1.9 to 2.9 s in ten of thirteen intervals of 5 s, and 3.9 to 4.5 s in three, while the host took a fifth of the leader's time. It took up to 30% of the second leader's. The killed
+  replica was still catching up 28 s after its start.
+- At 400 x 100 the tick stayed at 1 s in most samples, and the failover fell from 38 s to 6.8. The rankings needed 590 rounds to become live, and about ten plans a second afterwards. The delays were not traced.

@@ -16,3 +16,16 @@ data, all in new code and all fixed ([bugs](bugs)). They did not open every chan
 | `FileFollowerTest`, `SimilarLogsTest` | Eight assertions adopt whatever is held, without naming it |
 
 The simulator's archive has no retention, its senders' reports have no delay, and its restore has no reset after the backup. Each of these hid one of the eight bugs.
+
+## The changes for rounded counts and backfill
+
+Each was read by someone who had not written it. These became weaker, and are not restored:
+
+| Test | What it no longer catches |
+|---|---|
+| `QueryPhases` | A slow backfill. Its deadline applies to each progress, since a busy simulated site exceeded the total. A stuck one, or a gap, still fails |
+| `Liveness` | Up to 30 s of `state_limit` after a merge at the entry limit, which is a known issue |
+| `KnownLateAnswersTest` | Its symptom at one given limit: any of five suffices |
+| `PlannerTest` | The rounds that a surprise takes among rounded counts |
+| `RankingInvariants` | A `first` that falls without a backfill at a site that retains records. The counts are still recounted |
+| The promise check, while records are retained | Events from up to 5 s before `counted_from` |

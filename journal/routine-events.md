@@ -9,7 +9,7 @@ The first run has 15,000 events/s a site, since the protocol's steps do not depe
 ## The first run: it does not hold
 
 400 sites on 20 machines of 8 cores, three replicas of 8, round trips of 80, 180 and 300 ms with 1% loss, and 5.12 Mbit/s for each machine. Seed 9201. It has `default` and an
-hourly ranking, and five more from second 55. [The manual](../docs/performance.md#routine-events) has the delays. In every 10 s the host took 11 to 50% of the CPU time of the
+hourly ranking, and five more from second 55. The first events took 6.1 s, a new hour 2.7, the creation 5.9 and 13.8, lost sites 3.8, their return 6.4, the loss 4.8 and five faults of the leader 3.2 to 4.0. In every 10 s the host took 11 to 50% of the CPU time of the
 worst site machine, and one slow site delays every proof. So these are upper bounds. The median machine was 38% busy.
 
 The recount of 2.4 billion events checked 8,425 versions, and none was wrong. The check fails all the same, because no answer has the events after the sixth fault.
@@ -75,7 +75,7 @@ What remains with only the sites' links capped, 10 sites a machine, and those fi
 ## The fourth run
 
 Build `5e8d9ceb`, seed 9304, 40 machines of 8 cores with 10 sites and 2.56 Mbit/s each. [The manual](../docs/performance.md#routine-events) has the longest delays. The host took a mean of 50% of
-one site machine's time, up to 63% of five others' for seconds, and 26 to 39% of the leader's during the creation. They are in the figures.
+one site machine's time, up to 63% of five others' for seconds, and 26 to 39% of the leader's during the creation. They are in the figures. The recount of 2.4 billion events matched all 16,117 versions.
 
 | Event | Median site, s | Last site, s | Sites over 2 s | What the last ones waited for |
 |---|---|---|---|---|

@@ -38,7 +38,7 @@ Not sustained. The first answer took 36 s, `default` stayed 3 to 57 s late, and 
 
 ## 15,000 events/s: `64d0bfa`, seed 7411
 
-This repeats the third run, to recount it. [Performance](../docs/performance.md#full-scale) has its tables. There were 20 sites on each VM:
+This repeats the third run, to recount it. [Performance](performance-of-0.4.md#full-scale) has its tables. There were 20 sites on each VM:
 160 at 80 ms, 200 at 180 ms and 40 at 300 ms.
 
 | Second | Event |
