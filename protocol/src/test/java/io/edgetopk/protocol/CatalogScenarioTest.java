@@ -142,6 +142,30 @@ class CatalogScenarioTest {
         assertThat(cluster.coordinator.getAnswerExpiryMs()).isEqualTo(Long.MAX_VALUE);
     }
 
+    /** Asserts the symptom of a known issue: the events of an hour's window are 30 s old when they expire. */
+    @Test
+    void knownBugLeaderClockThatIsAheadExpiresTheWindowOfRetiredSites() {
+        putRanking(Map.of("window", "1h"));
+        cluster.runFor(2000);
+        cluster.sites.get(0).add("a", 5);
+        cluster.runFor(2000);
+        cluster.sites.forEach(cluster::disconnect);
+        cluster.runFor(5000);
+        cluster.sites.forEach(site -> cluster.commit(Commands.retire(site.id)));
+        cluster.runFor(10_000);
+        cluster.commit(Commands.createBarrier());
+        assertThat(cluster.coordinator.getRankings().get("r").currentAnswer().total())
+                .isEqualTo(5);
+
+        cluster.leaderEpochOffsetMs = 2 * 3_600_000;
+        cluster.commit(Commands.createBarrier());
+        cluster.runFor(10_000);
+        cluster.commit(Commands.createBarrier());
+
+        assertThat(cluster.coordinator.getRankings().get("r").currentAnswer().total())
+                .isZero();
+    }
+
     private void putRanking(Map<String, ?> fields) {
         assertThat(cluster.commit(Commands.putRanking("r", RankingDefinition.fromFields(fields))))
                 .isEmpty();

@@ -131,6 +131,13 @@ class AccessFieldsTest {
                 .containsExactly(expected);
     }
 
+    /** Asserts the symptom of a known issue: varnishncsa logs this for the host cdn.example and the target a.mp4. */
+    @Test
+    void knownBugRelativeTargetIsReadAsPartOfTheHost() {
+        String line = COMBINED_LINE.replace("GET /a HTTP/1.1", "GET http://cdn.examplea.mp4 HTTP/1.1");
+        assertThat(readText("format=combined", line, "host", "path")).containsExactly("cdn.examplea.mp4;/");
+    }
+
     @Test
     void squidErrorIsNoTargetInAColumnOfItsOwn() {
         assertThat(readText(createFormat("$request_method \"$request_uri\""), "NONE \"error:invalid-request\""))

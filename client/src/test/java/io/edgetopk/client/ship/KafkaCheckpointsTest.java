@@ -26,8 +26,9 @@ class KafkaCheckpointsTest {
         assertThat(notices).isEmpty();
     }
 
+    /** Asserts the symptom of a known issue: the checkpoints cover only the last 12 s. */
     @Test
-    void keptWatermarkBeforeTheOldestCheckpointLeavesAGapWithANotice() {
+    void knownBugKeptWatermarkBeforeTheOldestCheckpointLeavesAGapWithANotice() {
         assertThat(continueAt(createCheckpoints(100), "0b", 4099, 0).getResumeOffset())
                 .isEqualTo(910);
         assertThat(notices).singleElement().asString().contains("not sent again");

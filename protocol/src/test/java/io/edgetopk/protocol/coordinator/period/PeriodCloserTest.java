@@ -206,6 +206,29 @@ class PeriodCloserTest {
                 .isEqualTo(expected);
     }
 
+    /** Asserts the symptom of a known issue. */
+    @Test
+    void knownBugRebuildWithoutTheSitesThatHaveACopyDecidesAnotherAnswer() {
+        makePeriodDue();
+        RankingCatalog saved = cluster.catalog;
+        cluster.runForSeconds(10);
+        byte[] firstAnswer = cluster.getState().listClosedAnswers().get(0).bytes();
+        for (int index = 0; index < cluster.sites.size(); index++) {
+            if (!cluster.sites.get(index).answers.isEmpty()) {
+                cluster.disconnectSite(index);
+                cluster.sites.get(index).state = Answer.SiteState.RETIRED;
+            }
+        }
+
+        cluster.rebuildCluster(saved);
+        cluster.runForSeconds(30);
+
+        assertThat(cluster.getState().listClosedAnswers())
+                .singleElement()
+                .extracting(AnswerPart::bytes)
+                .isNotEqualTo(firstAnswer);
+    }
+
     @Test
     void inheritedPeriodTakesTheAnswerThatTheHistoryGetsFromAPeer() {
         makePeriodDue();
