@@ -13,7 +13,7 @@
 **Fix.** One rule replaces the special cases. The main thread saves every target in order, under the site's URL, and each is shipped in turn. A real path always keeps its own state. The
 previous targets give a new state its cursors and options, and can only advance a cursor of an existing one. The request that retires the old log's sender is retried.
 
-A tester's random deployments then counted 2,123 lines twice: an archive that was copied through two targets had a cursor near its start, which lost against an older one further on. A complete cursor wins.
+A test of random deployments then counted 2,123 lines twice: an archive that was copied through two targets had a cursor near its start, which lost against an older one further on. A complete cursor wins.
 One history of 60 still counted 3 lines twice: a log was copied and continued in both directories, and the one branch's archive was copied back beside the other.
 
 **Cost.** The link is resolved twice every 50 ms. A target that comes and goes while `ship` is down leaves no trace that it could find. A move is missed if `--url` changes during the same stop.

@@ -8,7 +8,7 @@
 
 **Fix.** The listing includes the rotations of the link's target. A state of 0.3.0 has no cursors for them, so one that is older than the saved position is excluded.
 
-**The same kind.** A tester's random logrotate histories, run against this fix, lost 1,500 lines in `access.log.1-2027010917.backup`. logrotate gives that name to a file that is in its way after
+**The same kind.** Random logrotate histories, run against this fix, lost 1,500 lines in `access.log.1-2027010917.backup`. logrotate gives that name to a file that is in its way after
 a change of the rule. It is a rotated name too, with the same test of its age (`VanishedFileTest.readsAGenerationThatLogrotateRenamedToABackup`).
 
 **Cost.** One more directory listing in each resolution.

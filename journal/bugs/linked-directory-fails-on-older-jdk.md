@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The fault cannot show on the tests' JDK, so a rule of `ArchitectureTest` forbids the direct call outside `transport`. The tester's script was run on 17.0.13.
+**Test.** The fault cannot show on the tests' JDK, so a rule of `ArchitectureTest` forbids the direct call outside `transport`. The script that found it was run on 17.0.13.

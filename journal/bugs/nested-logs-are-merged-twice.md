@@ -18,7 +18,7 @@ A first version had one list of nested logs for all rankings. A model testing it
 
 **Tests.** The scenarios `nested-log-is-merged-again`, `nested-log-has-moved` and `nested-log-in-unmoved-ranking`.
 
-The same tester found three more:
+The same test found three more:
 
 | History | Cause | Fix | Scenario |
 |---|---|---|---|

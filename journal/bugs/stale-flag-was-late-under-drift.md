@@ -5,7 +5,7 @@
 - **Cause:** the leader corrects drift only from 40 ms on, and took the site's seal times as they came.
 - **Fix:** it subtracts the gain that it measures in the age of the reports.
 - **Rejected:** a fixed margin, which would take 40 ms from every answer's 2 s.
-- **Not fixed:** a gain before the round trip is measured shows only once it exceeds that round trip, so a fast slew can still delay the flag by half of one. `KnownStaleFlagTest` shows 70 ms with a round trip of 300 ms.
+- **Fixed later, in 0.5.0:** a gain before the round trip was measured showed only once it exceeded that round trip, so a fast slew delayed the flag by half of one: 70 ms with a round trip of 300 ms. `StaleFlagTest` covers it.
 - **Test:** `SiteClockTest.siteWhoseClockHasGainedIsStaleInTime`.
 
 ## The last millisecond

@@ -72,7 +72,7 @@ final class Scenarios {
                 s.traffic.modelledObjectCount = 15_360;
             });
 
-    /** The load of the requirements, on {@code default} and an hourly ranking. */
+    /** The design load, on {@code default} and an hourly ranking. */
     private static final Consumer<Scenario> HOURLY = rankHourly("15s");
 
     private static final Consumer<Scenario> SLOW_LINKS = s -> s.roundTripsMs = List.of(300);
