@@ -36,3 +36,23 @@ and the first answers of an empty cluster can be late. They say so.
 
 Giving a border of 1 to some sites and 0 to the others would help only while the k-th count is between one and two times
 the number of sites. Warming the coordinator's JIT compiler at start would help a cluster that shares one busy machine.
+
+## Rules in release 0.5
+
+| case | what the site does |
+|---|---|
+| A key gains the border within 16 ticks, or stops | Keeps it exact without a plan, for 30 reports. A video segment that all sites see needs no round. |
+| A pane expires | Both ends subtract each key's expected loss, which is 0 for a key that has stopped until its own events expire. Watched keys with guards below 8 deviations are reported, finely if the pane is longer than 4 ticks. |
+| Keys do not fit the link or the capacity | Raises its border over them (`Backlog`). It names the last key that it sent of a tie, so that later keys lose that tie unsent. |
+| Many keys pass the border in one tick | Sends as many as its share of the routine lane takes, and raises its border over the others by up to 30%, which keeps the proof. They follow in the next ticks. |
+| It has too many entries (1,600 to 4,096 for k = 100) | Makes the oldest unwatched keys without events dormant. |
+| Its stream has added 2 billion keys, which takes 23 days at 1,000 a second | Sends its keys again in a new session: the coordinator ends the stream before the entries' 32-bit handles overflow. |
+| It restarts | Continues from the committed certificate, which it finds in its journal (`CertificateJournal`). |
+
+A site keeps every watched key, whatever its count, so the planner keeps the list within the capacity. Where no key can become dormant, keys that the
+proof does not need yet get only the room that the keys above the border leave. When the border is unproved and a full site has keys waiting, the planner
+releases all but the first k (`WatchListTrimmer`). The next resolution can fill the list again, so a further release needs other counts and 5 s, another
+k or capacity, or more dormant keys.
+
+If the unproved keys do not fit a watch list, the sites release their held cuts, because a later cut may need fewer. The reason is then
+`state_limit`: a site counts as full without the part of its capacity that is reserved for keys that become dormant.

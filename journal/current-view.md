@@ -64,3 +64,15 @@ With labels in the hello, frames changed size, and seed 320 failed: a fresh site
 and offered a certificate from its journal. The coordinator held one of an earlier stream, with the same sequence number and, since the site
 was idle, the same digest: the digest left out the window. Later reports code the window as a difference, so the error stayed. Format 3
 digests include `first` and both ends of the window.
+
+## Rules in release 0.5
+
+A site is unreachable when its report is 1 s overdue. While a ranking that was proved within 2 s waits for a round, the timeout is the
+site's round trip plus 200 ms, and one more round trip for a repair as far as the tick leaves time.
+
+A lost site's last certificate stays in the sum. The others advance whenever the order can still be proved, which fails
+while two keys are closer than the lost sites' guards. No round starts while that is so. To keep it short, the guard of a key near another is limited
+even where the gap would allow more. A key that a lost site never tracked is uncertain by that site's whole border. No
+algorithm can rank a near-tie of such keys until the site returns.
+
+The current view never returns to the main answer while that would move a watermark back.

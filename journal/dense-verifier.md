@@ -25,3 +25,8 @@ every key; and a visit of every session after each commit. dfb7437 removes them.
 leader took 33 to 35 millicores against 33 to 60, which is no measurable gain. The whole run, with its sites, took 5% less CPU. It was not timed alone at 400 sites.
 
 The work continues in [The leader at 4,000 sites](leader-at-4000-sites.md).
+
+## Rules in release 0.5
+
+`KeyTable` gives each tracked key a dense id. `CertificateTable` keeps sums by id, in exact integers, for the reachable and for the
+unreachable sites. It subtracts and adds the certificates that have changed, or starts from zero if over a quarter have. Large changes are summed in parallel shards of sites.

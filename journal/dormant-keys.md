@@ -72,3 +72,21 @@ win: 3 sites with 60,000 each take 26 s, of which the bytes take 20 s of the lin
 
 The site, not the leader, recognizes a flood, because only it knows its link: the untracked part of its total grows by
 more keys than a tick can carry. That flag replaced the rule that the capacity doubles at most every 2.5 s.
+
+## Rules in release 0.5
+
+The coordinator keeps one record for each dormant key: the sum of its offsets, and the set of sites that hold
+one (`DormantKeys`). A key is reactivated when it exceeds its offset or a plan names
+it: the report gives the old offset, which the sum loses, and the new count. The site finds such keys among those that
+have grown since the last cut, and reads all of them only after a start or a missed tick.
+
+Headroom lets an old key have a few requests without a reactivation. A site gives a key what its dormant keys would gain on average in
+twice the counts' age, up to an eighth of the border (`DormancyPolicy`). A watched key that grows slowly gets up to half of its
+distance from rank k from the plan that releases it.
+
+`SiteOffsets` also keeps each site's own offset, exact up to 2^24 and a lower bound above. With it the coordinator subtracts a site that is
+lost, reset or merged, or that starts a new stream. When memory is short, it drops those of the keys with the lowest sums.
+
+A sum can therefore be too high, so it is only an upper bound, and a ranked key always has entries. Rounds reactivate the keys whose sums
+block the proof, about 300 at a time. For the reachable ranking the planner stops at 1,000, and that ranking then waits for the lost
+sites. Windows have no dormant keys.

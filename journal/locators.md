@@ -89,3 +89,26 @@ Not refreshing the other rankings for a pause would still have sent one plan for
 `checks/model/locators.pml` explores the rules with colliding keys, and each of six planted faults fails it. Half of the simulator's seeds use locators of 4 or 8 bits, and
 the others keys that are long enough for full ones. It checks each locator's bound against the true counts, and each proof against a second verifier. Seven planted bugs concern
 locators. Six fail in the first two seeds. A dormant name that is bounded by its locator fails only in seed 51 of the combined ones.
+
+## Rules in release 0.5
+
+| a site sends | for |
+|---|---|
+| A locator | A new key of 17 to 255 bytes above its border |
+| The name at once | The largest k counts of its first report, but no sums of weights unless it has at most k keys. The largest rising keys, up to 1,200 bytes a report, unless most watched keys have no events here. Those can be ranked before a plan arrives |
+| The names under a *marked* locator | The rule that requests them. They start watched and exact |
+| The name when the link has room | A key that still grows after 60 ticks, and all keys while the site is idle or locators are off. A lost site's locator leaves its key uncertain by its whole count |
+
+The planner watches a locator like any key, and marks it when it may reach 0.95 of the k-th count before the next plan (`NamingPolicy`). For a watched name, a site
+without an entry gets the marked locator (`PlanBuilder`), and states an exact 0 until it has events. If that entry is above 0, the next plan has the name.
+
+| locators are | while | because |
+|---|---|---|
+| Off | A reachable site has spilled any of the ranking's counts | Runs cannot be searched by locator, so a key that is known only by that would need two rounds |
+| Off | Keys are dormant | Only names become dormant |
+| Paused: no new ones | A site has half of its capacity | A key can have both entries |
+| Paused | The k-th count is below 2, or most tracked keys are near the ranking | Nearly every key would need its name |
+| Paused | They have recently saved less than 5 bytes a tick (`LocatorBalance`) | They are tried again for young counts, and every 10 minutes if keys change |
+
+`LocatorIndex` finds a dictionary's keys by locator, for all rankings. Queries and a background task extend it, so the writer does no work for it. It is not stored,
+and is built only while some ranking has no runs. A key then takes 6 bytes more. Runs are sorted by the log's own hash, so for a key that only they have, a cut gives their largest count as a bound.

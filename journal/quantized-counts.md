@@ -82,3 +82,47 @@ One allocation takes 3.4 ms for k = 100 on a loaded machine, at any number of si
 
 `benchmarks/replay --sites 12 --warm-up 40 --seconds 40 --measured-seconds 40 --copies 25` gave 156 CPU ns an entry before and 151 after, or 121 and 129 without the collector and the compiler.
 That is one run each on a loaded machine, with other changes between the two builds, so it shows only that there is no large difference. The site's encoder was not timed.
+
+## Rules in release 0.5
+
+Guards and slack are multiples of the key's *deviation* at the site, so one plan fits sites of any size. That is the
+square root of its expected growth in a tick, times its dispersion, which is 1 for counts and is learned from the
+residuals for weights. An unwatched key's guard is an eighth of the border. An idle site has no guards, so the counts of
+a cluster at rest are exact.
+
+| level | the count is reported | and rounded by |
+|---|---|---|
+| Exact | In every tick | Nothing, also for weights |
+| A step, of 1/16,384 to 2 deviations | In every tick | About the step |
+| A guard, of 2 to 256 deviations, or no rule | When it leaves the guard | Up to a third of the guard. A count far beyond it is exact, because it may have landed beside any key |
+
+The exact level ends a rounding at once, and a second report of one cut is never rounded. So a round gets exact counts. An idle site and a new period round nothing.
+
+The planner projects each key's total from the certified slopes (`Forecast`), and measures how far off those projections are (`ForecastErrors`).
+For a *horizon*, each key gets the level with the least sum of report bits, plan bits and the expected cost of failed proofs (`LevelChooser`).
+Keys that may meet get no slack, or for weights a fine step, so they can change order without another message. A long horizon makes plans rare but more keys exact, so
+the planner takes the cheapest of 4 to 300 ticks (`SlackAllocator`).
+
+| `CostModel` charges for | bits a site |
+|---|---|
+| A plan | 600, and up to 1,600 for the leader's work, which is reached at 24,000 certificates in all |
+| A round | 10,000 with few sites, rising to 77,000 at 400, and the leader's work of four plans. It takes 1,500, and the rest is for its delay |
+
+A level that changes takes about 7 bits: its position among the site's watched entries, and its index in a move-to-front list (`LevelChangeCodec`).
+
+In a window, counts grow between two expiries and fall at each. `ExpirySchedule` forecasts those steps from the earlier ones; a window
+that is still filling loses nothing. A pane longer than 20 ticks is not forecast: the keys near others are exact in the tick in which it
+expires, and a new plan follows. A key that is exact in a shorter window over the same events is cheaper to make exact, because
+a report states its increment once.
+
+| the leader sends a plan when | the site answers |
+|---|---|
+| the order is unproved: a *resolution round* for the exact counts of the unproved keys, or for a lower border | at once, at the same cut |
+| the next tick would cost more, in reports and in the risk of a round, than the average tick of a new plan | in its next report |
+| the sites are idle, and a ranked key is unwatched and has a range | in its next report |
+| another ranking's plan goes to the sites anyway, and the slack has lasted half of its horizon | in its next report |
+
+Late reports that leave a ranking proved start no planner run. From 6,000 certificates in all, a ranking's planner pauses between runs, for up to 0.5 s, but not before the first round after a proof.
+
+The borders sum to half of the k-th count. While plans keep naming new keys, the borders halve, because a site's own keys are then cheaper
+to send than those of all others.

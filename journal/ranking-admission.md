@@ -44,3 +44,29 @@ after its barrier, and counts the creations that it has admitted and not yet app
 A link is judged at 1 byte/s a rank; six settled rankings of k = 100 took 0.74. I considered refusing at half of the link, which is nearer to what 2 s
 allows. But a ranking that filters by customer is idle at most sites, and nothing in its definition says so: 256 of those fit 256 kbit/s, and would have been
 refused from 160 on. Measured traffic is no better, since it is highest just after other creations. So only what cannot fit is refused.
+
+## Rules in release 0.5
+
+`--max-tracked-entries` is one total for all rankings, which `EntryShares` divides by max-min fairness. A ranking asks for room to
+double its largest certificate at every site, and for at least 6 entries a rank and site. Small demands are met first, and the rankings
+that need more than is left get equal shares. So a flooded ranking is blocked with `state_limit`, and the others keep their room.
+Those 6 entries are its *reserve*, into which it can grow, by a quarter with each plan, at any demand of the others. `RankingCapacity` refuses a creation without room for it, and
+if the reserves outgrow the limit later, the oldest rankings get theirs first.
+
+The heap is divided in the same way, and the smaller share applies. There a distinct key costs 9 entries more, so a ranking whose keys no two
+sites share gets a tenth of the entries. This bound follows the keys by a plan; the one on entries is strict.
+
+A share is divided evenly among the sites, up to 500,000 each. The dormant keys of all rankings may take half of the total again, or a twentieth of the heap's entries if that is less.
+A key takes one more entry for each 128 bytes.
+
+The replicated state keeps the entries within the limit:
+
+| case | rule |
+|---|---|
+| The shares change | A share falls at once. It rises only by what no other ranking has been granted or still holds (`EntryGrants`), so a new ranking can wait a tick for its room. |
+| An unreachable site holds more than its part | The excess is taken off the total before it is divided. |
+| A report would pass the limit, because a site has joined or a larger capacity was in flight | It is not stored, and the site's session starts again with the present capacities. If that site has yet to shrink another certificate, the rankings that grew lose half of their shares until there is room. |
+| The limit is lowered | No report adds entries until the sites have shrunk their certificates. Unreachable sites cannot, so while the total is above the limit, the others keep half of it. |
+| A site is merged | Its entries are dropped, since no proof uses them. |
+
+A deleted ranking's certificates stay for 5 s outside the limit, to decode the reports in flight.

@@ -41,3 +41,10 @@ found two faults of the first version:
   The check of `total` showed it, and the top k did not. A site that was listed now stays listed.
 - Seeds 122, 317 and 324. In a rebuild, a ranking did not name the sites that had not connected yet, since their labels were unknown. Its
   reachable ranking looked complete. Every ranking now excludes them by name until their labels arrive.
+
+## Rules in release 0.5
+
+Every site saves the whole catalog, so that any of them can restore it. `RankingCatalog.selectForSite` gives the rankings that a
+site counts and reports, and both ends call it with the labels and the retained rankings of the site's hello. A starting process *retains* each ranking
+of its log that its labels do not select: it keeps and reports the counts, and neither a batch nor a merge adds to them. A ranking's state has only the sites that have or
+have had its labels. Until a rebuilt cluster knows a site's labels, every ranking lists that site, also after it is retired or reset.

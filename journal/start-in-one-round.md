@@ -91,3 +91,21 @@ It now skips those while the ranking stays proved. After a failover of 4,000 rea
 each ranking at once. Both are now limited. These three changes have not been timed alone.
 
 [Young cuts](young-cuts.md) continues this, with sparse counts, rankings by bytes and a slow leader.
+
+## Rules in release 0.5
+
+| time | step | class |
+|---|---|---|
+| 0 | A period's old counts get a last cut, so that its last events wait for no new proof. Ticks are skipped | `CutSchedule` |
+| 0.35 s | Each site seals the first cut, between two ticks, and reports its 3k largest keys. It keeps that cut for a plan: for one tick, or for 3 s if it has omitted keys | `CutSchedule` |
+| | The leader waits for nine tenths of those reports, or for a round trip. It plans without the sites that still have the old period | `RankingLeader`, `RankingPlanner` |
+| | One plan sets the borders and the capacity, and makes up to 3k keys exact: those that reach 0.75 of the k-th count, or are within its noise | `YoungPlanner` |
+| | Each site replies with a new cut. It holds that, and each later one that needs a round, until the proof. The next two follow at intervals of 1.05 s, and later ones of at least 0.85 s, which leaves each the time for a round, until they meet the ticks again | `CutSchedule` |
+| 5 ticks | Until now every watched key was exact, because one cut shows no slopes. The forecasts take over | `Planner` |
+
+The ordinary planner takes over earlier if over 4k keys stay unproved, as in flat traffic, and has a start that includes a lost site's counts.
+A key that is new in a cut and ranked at once, like a regional video segment, costs that cut a round.
+
+A round skips the sites that are already exact for its keys. It ends with the proof, when all its reachable sites have replied, or after its deadline once
+nine tenths have, counting the skipped ones. The planner then waits until the log has those replies (`RankingLeader`). A new leader's rounds only add the unproved keys to the rules that the sites have, until its first proof
+or for 2 s. While those rules prove a ranking, it replaces them for at most 1,000 certificates a tick (`PlanDispatcher`).
