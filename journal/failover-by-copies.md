@@ -77,3 +77,19 @@ Key names share a table between both directions of a session, so moving them nee
 `FaultDelayTest.overloadedSuccessorCallsNoSiteUnreachable` first had 1% loss. Once the changes to starts were merged, two of its three seeds failed: single sites expired,
 also before the failover. Without loss none does, so those are lost reports whose repair is late. The test now has no loss. It still fails, with 35 sites in one seed, if the
 leader ignores its queue's delay.
+
+## Rules in release 0.5
+
+Reports are not acknowledged. A site keeps each ranking's last 32 certificates, and the last four reports.
+
+| time | step |
+|---|---|
+| The leader is unusually silent, normally for 150 ms | Each follower sends every site a `CopyRequest`, with the sequence numbers that it has applied |
+| Half a round trip later | The site sends all followers the later reports, as far as they take 75 ms of its link (`CopyResponder`). Its session continues |
+| The election ends | After its first commit, the winner proposes each copy whose stream, sequence and digest fit the stored certificate (`ReportRecovery`), and publishes. The sites are stale, because the copies have no seal times |
+| A site's copies are committed, or 450 ms after the request | A `Resume` names the committed certificate, and the site continues from it with a report at once |
+
+So the sites' round trip overlaps the election, and no key is sent again. A false alarm changes no state. The
+leader keeps its predecessor's rules for the first reports, and plans only after them. A site
+that no longer has the committed certificate starts a new stream. So does one whose report the coordinator rejects, for example
+because its check bits show that the two ends derive different bounds; nothing is published from that report.

@@ -127,3 +127,29 @@ It now carries the difference. `rankings-100`, three sites at 80, 180 and 300 ms
 ## Still open
 - A sparse ranking must send every key until its k-th count exceeds the number of sites ([report coding](report-coding.md)).
 - One round fits in 2 s at 300 ms with a repaired report, and two do not. Sealing earlier at distant sites would gain about 0.1 s.
+
+## Rules in release 0.5
+
+| | routine lane | bulk lane |
+|---|---|---|
+| Carries | Parts that fit a datagram, up to 0.6 s of the link. Larger ones up to one burst: 150 ms and a datagram | The largest parts beyond that, a report with more keys waiting behind it, and the keys of a closing period or a query |
+| Sends | A burst at once, and the next when the link has carried it. Rounds go first, and parts above a datagram last | One part at a time over TLS, by fair queueing among the rankings |
+| Rate | Never waits for a bulk frame, while datagrams work | What routine frames leave of 85% of `--link-kbit` |
+| Acknowledged | Only by the datagram layer | By `BulkReceived`. The lane stops with 2 s of the link unacknowledged |
+
+A tick that needs several frames keeps the rankings of one key, filter and weight together, because they share their increments.
+
+A ranking stays in the bulk lane until its last part there is acknowledged, because a routine frame could overtake it. A site starts
+a ranking's first certificate only after its first plan, and the next only when the last is in a frame and at most one is unacknowledged, so a ranking that waits skips ticks and builds no queue. Without waiting keys it sends one more bulk frame at most, and then waits until it can use the routine lane. A report
+takes new keys for 0.4 s of the link, at most 128 KiB, and the border covers those that wait. Without datagrams, a routine frame can
+wait behind one such report.
+
+| control | limits | because |
+|---|---|---|
+| `LinkScheduler`, at both ends | Bulk frames, to what is left of the link and of the site's rate limit | Keys that queue on the link delay the counts that a proof needs |
+| `FlowController`, at the leader | All sites together, in equal shares, to the log's measured throughput or 8 MB/s if that is more. Only for 3 s after a second without idle time | Thousands of links are faster than the replicated log |
+| `Batcher` and `BulkQueue`, at the leader | Bulk reports, to 512 KiB of a batch, after all routine ones and with equal bytes for each ranking. Each is acknowledged only when it enters a batch | A slow log then slows the bulk lanes alone |
+| `PlanSender`, at the leader | Count queries, to a quarter of each link. A site beyond that is not asked | Plans wait behind them |
+| `WritePacer`, in the transport | Each packet, to `--link-kbit` | A slow link drops a burst |
+
+A ranking with bulk reports in that queue is verified when they are in the log, or 1.5 s after it was due.

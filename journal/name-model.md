@@ -60,3 +60,13 @@ A start gains twice, because its frames are sent twice. `live-channels` has most
 - More known names. With 16, 64, 128, 256 and 1,024, NASA's paths take 9.7, 7.7, 7.1, 6.8 and 6.6 bytes one by one. The encoder indexes them for each frame, at about 0.15 µs each.
 - A binary coder without branches: no change in time.
 - The first encoder looked for a better source in every field, and so compared a long match once for each of its fields. A test with 8 kB keys took 28 s.
+
+## Rules in release 0.5
+
+A key's bytes cross a link once for all rankings and both directions, and after that its number does (`KeyNames`). Only the frames
+of one direction and lane are in order, so each of those four has its own table. A sender refers to a table's latest 2,048 keys; the
+receiver keeps twice as many, for frames in flight. Keys over 256 bytes get no number. A number is not a hash: one that the receiver
+lacks ends the session, and a new session starts with empty tables. Locators get no number.
+
+A new name copies fields from its table's latest 128 names, and spells the others as text, numbers or hashes (`KeyListCodec`). The probabilities adapt,
+in 4 kB for each table that has carried a name (`NameModel`), so a receiver must decode every frame of a lane, in order.

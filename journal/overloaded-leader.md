@@ -89,3 +89,15 @@ The first four together left the CPU time of a replay unchanged: 141 and 166 ns 
 | Start | Handshakes take the first 7 to 11 s. Under the rate limit a site then sends 2 kB/s, and needs about 20 s for its keys |
 | Restart | The snapshot, the log since, and 4,000 handshakes, all in a cold JVM. The log may take four times as long as a snapshot, and more frequent ones would cost cores |
 | Reads | Not profiled |
+
+## Rules in release 0.5
+
+A busy leader judges a report by the time of its arrival, and ends a wait only when it has read the frames that arrived before the deadline. It sends schedules
+only in steps without other long work. Its own delay thus makes no site unreachable, and causes no further verification. No planner runs while reports are left over from a full batch.
+The tick is never shorter than two consecutive commits, nor than the time that reports have waited at the leader in two consecutive ticks, up to 5 s.
+An overloaded leader is then late by a bounded time, instead of building a queue.
+
+The leader commits when all reports of a ranking's tick or round have arrived, or one round trip (at most 300 ms) plus
+100 ms after it began. Later reports are committed as they come, so a slow site delays no other. With over 500 sites, or a
+backlog, it also commits reports ahead of that time, and verifies them with the last batch. A batch verifies only the rankings that are due.
+The keys of a batch's reports are decoded when it is taken, in parallel by site.

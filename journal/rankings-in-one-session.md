@@ -81,3 +81,23 @@ With windows and weights beside `default`, and every version of each recounted:
   at watermark 0. One of 3,000 seeds.
 - `first` can move while a ranking is still empty at a site, because a group that is being saved at the adoption comes
   before it. Every answer was exact, so my check was wrong, and the rule is now documented. Nine of the first 200 seeds.
+
+## Rules in release 0.5
+
+Neither end performs I/O. Each call returns an `Output` with frames to send, entries to propose and, at a site,
+`StoreTask`s. The driver saves a registration or seals a cut on the writer thread, before it sends. It runs each read of a
+cut on a reader thread, so no scan delays an acknowledgement or another ranking.
+
+A message is one frame or several fragments, each over TLS 1.3 or as a datagram. A tick's frame waits up to 150 ms for a certificate in progress, and a later one follows in its own frame.
+A site whose read takes seconds therefore stays reachable, and is stale in that ranking only.
+
+The catalog of rankings is replicated state. When it changes, the leader sends a `CatalogUpdate` within each session, so the other
+rankings lose no tick. It has only the changed entries (`CatalogDelta`). A new ranking first reports 0.35 s later. Only a rebuilt cluster that learns its
+catalog from a hello needs new sessions.
+
+The site saves the catalog in one log record, which fixes `first` for a new ranking and deletes the data of an absent one. It ignores a
+catalog that is older than its own. `first` can still move while a site has counted nothing: a group of batches that is
+being saved at that moment comes before it.
+
+The schedule has the leader's wall clock, so every site computes the same window start for a tick. Each certificate states
+the start that it really has. A site that has not certified a ranking yet is listed with watermark 0 and no start, and is stale.

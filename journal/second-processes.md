@@ -32,3 +32,15 @@ Each scenario in `protocol/src/test/resources/scenarios` for these cases fails w
 
 A new leader knows only the process that reported last, and told each restarted site for a second that another was running. It still waits
 that second, but sends no refusal until the inherited process has connected. Admitting at once was rejected: a copy could then win the race.
+
+## Rules in release 0.5
+
+| case | how it is found | result |
+|---|---|---|
+| An emptied or rolled-back log | It lacks the incarnation and watermark that were last certified, even if it has since grown past them | The site stops acknowledging. Its last certificate stays counted until an operator resets it |
+| A copy under another site's name | Another site is registered with that log id | The copy is refused |
+| A merged log | Its merge is registered | It is refused, and sends a `ForkCheck`. The site is `forked` if it has more events than the merge |
+| A second process of one site | Its incarnation differs from that of a process that has reported within a tick and 1 s | The second is refused until the first is overdue. A restart that has closed its link does not wait. A new leader waits 1 s for the process that reported last, and refuses another only once that one has connected |
+| A process that acknowledged while it was cut off, and was replaced meanwhile | Once refused, it names its last event in a `ForkCheck`. The other process answers `ForkFound` if its log lacks it | The site is `forked` and the answer `degraded`, until an operator resets the site. The other events stay on their disk |
+
+A fork is not found if the replaced process never reaches the leader again.

@@ -55,3 +55,25 @@ The error is published instead. It needs no echo, because the age of a report al
 
 The late stale flag had another cause. During a slew, each new schedule's baseline was measured from ages that had already fallen, so the gain became part of
 the round trip for good. The leader now keeps the round trip from before the gain, until the ages are steady and a last schedule has set the clock back.
+
+## Rules in release 0.5
+
+The age of a report on arrival is one round trip, so measuring it costs nothing. When it changes by 40 ms for four ticks,
+the leader sends a new schedule, which corrects drift. That schedule may itself be delayed, so it also says by how much the
+site may set its bound back.
+
+| case | what happens |
+|---|---|
+| The site's and the leader's wall clocks differ by over 2 s | The start follows the earlier clock, so one wrong clock deletes nothing. The site is stale in windowed rankings. `ClockOffsets` also shows smaller offsets |
+| Both clocks were ahead | The start does not go back. The site is stale until the time catches up, or the ranking is created again |
+| The site has no session, or a full disk | Its windows do not move, and it is stale |
+| A site is lost | Its certificate keeps its start. Once another site's start has passed its last event, it is replaced by an empty one, and the site continues from that start when it returns |
+
+| case | what happens |
+|---|---|
+| The process has had no such tick yet | It uses its wall clock as it was at the start. It takes the leader's if that is over 2 s ahead, or more behind than a delayed schedule explains (60 s) |
+| An agreement shows that batches got times more than 2 s wrong | The log records the range of their given and true times. The site is stale in a window while its start divides that range |
+| A schedule shows that an agreement came from reading the previous one late | The site returns to its earlier offset, and the log records the range of the times since |
+| A process gave times and ended before any agreement | The log has their range. The next agreement, or a merge, treats them as wrong |
+| A period is due, and the process has had no agreement | It waits up to 15 s of the session for one, since its first schedule may have been delayed. Without one it reports the period as mistimed, and the final answer is `degraded` |
+| A process finds panes in the future at its first agreement | The site is stale in that window until they have left it |

@@ -54,3 +54,47 @@ A site of the roster is retired from the catalog only once all other sites have 
 
 With one site always down, a site that restarts during a rebuild answers 503 until the operator retires the absent one. So does a mirrored site that needs a
 confirmation to continue without a mirror. Other running sites are not affected. The main answer and the periods need that same command, and the site's return undoes it.
+
+## Rules in release 0.5
+
+`reset`, `retire` and a merge apply in every other state too. Answers show the states named `RETIRED` and `MERGED` as `retired`, those named
+`LOG_LOST` as `log_lost`, and the rest as `active`.
+
+| invariant | consequence |
+|---|---|
+| A log belongs to at most one site | A copy under another name is refused |
+| A watermark or a window start goes back only in a new generation | A reset, a lost merge, and a retirement in a rebuild each start one |
+| A reset drops no certificate until the next log connects, unless it discards | Another log moves them to the retired site `log-LOG_ID`. The same log replaces them. The site gets `lost_before` either way |
+| A sender repeats no counted event | The catalog has the highest watermark that any ranking counts of each ended log. A ranking that had certified less lacks the rest |
+| A merged site stays merged, and keeps its log and its id | It gets no session. Its reset is refused while a ranking counts it, except to end `forked` |
+| A revocation's time never decreases, and is no state of the lifecycle | Of two entries the later time applies, whatever their revisions. Every replica closes the links with older TLS certificates (`AuthenticatedLinks`) |
+| The catalog has a `SiteEntry` for each site that was reset, retired, merged or revoked | Every site saves it, so a rebuilt or restored cluster repeats those commands (`LifecycleRecovery`) |
+
+- The first step of `edgetopk merge` waits until the leader has committed the merge. The directory must have every certified event.
+- A site may list a log only if the chain of receivers leads to its own log. A report that lists another is refused, and starts a session.
+- A site drops a committed merge when its saved catalog names another receiver (`MergeState`). The panes of each attempt are separate.
+- So the receiver can change whenever no certificate lists the log, whether or not the first one has the counts.
+- A log that no site has goes to the site that its directory names, if that is retired without a log, and otherwise to a new site `log-LOG_ID`.
+
+The entries can take 1 MiB, at about 60 bytes each and 10 for each ranking of a merge.
+
+A site that the cluster has not heard from starts its next generation at the era's lowest, which is above all earlier ones.
+
+Any unconnected site of the roster may be the only one that has saved a merge. Until the last has connected or is retired, the leader
+therefore confirms no process, and gives no session to a site outside the roster. Running processes keep acknowledging.
+A main answer waits for the whole roster. The ranking over reachable sites waits for more than half of the sites that are not merged or retired, which includes a site of the previous rebuild.
+
+## The steps of a merge in release 0.5
+
+`edgetopk merge` opens the retired directory, and sends the counts of each ranking, by pane, as numbered steps in CBOR. The
+receiving site logs them into new panes that no cut includes. Each is named by its start time plus the attempt's number, 1 to
+999, so it expires with the site's own pane of that time. The last step checks each pane's total, and one record makes the
+panes count and names the merged logs, which the next certificate states. A repeated step is ignored, and a new attempt
+discards an unfinished one.
+
+| Ranking of the directory | Result |
+|---|---|
+| The receiver has not adopted it yet | The merge is refused, and can be repeated |
+| Its window starts earlier at the receiver | The others are merged. The command then fails, and can be repeated |
+| A later catalog has deleted it, or the receiver lacks its `sites` labels | It is left out |
+| It has that log already | It is left out, so repeating a merge adds only what is missing |
