@@ -82,3 +82,24 @@ a third of an addition and nothing of a read, which leaves Deflate and the varin
 4,000 x 6, so I stopped there.
 
 Each open dashboard asks for the same stored answer once a minute, and 1,000 of them would take both reading threads for 20 s. Equal queries that have not started now share one result.
+
+## Rules in release 0.5
+
+The time is `ClusterClock`'s. It runs with the leader's monotonic clock, and follows a step of its wall clock only after at least half of
+the reachable sites have agreed with it 5 s later. It is unknown for the first 5 s of a term, and the sampler dates those entries afterwards.
+It advances only with entries, so a query about a time that it has not passed commits a barrier first.
+
+A ranking has a directory, named after its name and id, with one file for each UTC hour. `HourCodec` describes the format.
+Each sample rewrites the hour's file and renames it into place. An hour is deleted
+once both that time and the replica's clock have passed its retention, but not within an hour of a step.
+
+After a start, a snapshot's installation, a failed write or a wrong checksum, a replica may lack samples. It then merges its
+peers' files, in chunks of 4 MiB, and again whenever a peer returns. A peer counts once it has applied the entries that this replica skipped.
+A file that cannot be copied is logged and retried, and affects no other
+ranking. Samples are missing only for minutes without a log entry, such as those without a leader or without sites.
+
+| What waits | Until the replica has merged |
+|---|---|
+| A ranking's history queries (503) | That ranking from each reachable peer. With the replica, they must be a majority |
+| `/readyz`, once after each start | Every ranking from enough peers for a majority, after trying each reachable one |
+| The removal of a running replica | Every ranking from that replica |

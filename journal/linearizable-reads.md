@@ -49,3 +49,17 @@ thread that applies entries. Encoding and writing moved to another thread. That 
 
 Most of the remaining CPU is in the HTTP threads, which copy a body of about 50 kB for each read. Clients can ask for gzip,
 which is computed once for each version.
+
+## Rules in release 0.5
+
+In a group of three, steps 1 and 2 are one round trip. All requests that wait at the same moment share the next round, and
+none joins a round that began before it arrived. No clock or lease is trusted for the order of versions.
+
+If a site's stale flag is due by the leader's clock, or the membership is changing, the replica commits a barrier entry
+instead. The barrier's stamp updates the flags.
+
+Each event of a stream is such a read. If that read took longer than T, it is repeated, because the process may have been
+paused since. What remains is the delay between the check and the reader's socket, which any response has.
+
+With `rates=true`, an answer also depends on the versions of the last 30 s (`RankingTrend`). Those samples precede the
+protocol's state in a snapshot (`TrendSnapshot`), so that all replicas give a version the same rates.

@@ -81,3 +81,22 @@ In a warm JVM, a commit just after the snapshot postponed that check beyond the 
 The replacement keeps the faults and the 3 s. It asserts that the new replica stays alive with the old membership, that the
 request does not succeed meanwhile, and that the change completes after the heal without being sent again. It passed 16 of 16
 runs in a cold JVM and 16 of 16 in a warm one, and failed 8 of 8 with the guard against its candidacy disabled.
+
+## Rules in release 0.5
+
+`replicas set` changes one replica at a time, because a new Ratis leader abandons a joint membership before it is committed. It
+removes replicas that have been silent for 2 s, adds the new ones, and then removes the others. A leader that leaves first transfers its
+leadership. A new replica starts with an empty directory, and counts toward no majority until it has the leader's snapshot or
+is within 1,000 entries. A removed replica answers reads with 503 until it is stopped or exits.
+
+A running replica is removed only when a majority of the remaining ones is reachable, and each of those has copied its
+history. If the copy takes more than 20 s, the command
+ends with 504 while the old and the new replicas are members. To give up the history of a replica that cannot read it, stop that replica.
+
+The change is refused, with no effect, if the new membership would have no reachable majority, if a new replica does not
+answer within 15 s or belongs to another group, or if it gives an id another address. Ratis keeps an id's first address until its process
+ends, so give a replica on a new host a new id. After a leader change or 25 s, the outcome is unknown (504): the change can
+have stopped at any step, or still be running. Run the same command again.
+
+A step takes milliseconds. If the leader fails within one, a majority of both the old and the new membership elects another. The added
+replica can have the only log that may win, so a replica whose log lacks the addition votes for it too (`NonMemberVoter`).

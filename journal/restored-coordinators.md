@@ -51,3 +51,12 @@ certificate of the backup starts one.
   Notices at rest would close this, for 12 bytes a minute on each idle link.
 - A site that first connected after the backup is missing until it connects again. No other site knows of it.
 - After `force-recovery`, a replica that kept running can serve reads until the forced one has committed its first entry, about 100 ms after the election.
+
+## Rules in release 0.5
+
+| Step | Rule |
+|---|---|
+| While sites have events | The leader tells them in turn its highest version: one site a tick at most, and each once a minute at most. A site saves it, and returns it in its hello |
+| A start of the whole group, or `force-recovery` | Rankings, their counts and their changes get 503, until more than half of the active sites have reported, and each other one is unreachable. The 503 names them. `/v1/sites`, `/v1/status`, `/metrics` and `/readyz` do not wait |
+| A hello has a version or a catalog that the log lacks, or no log reaches a replica's record | That is a rollback. The answers are discarded, a new era starts, and every site rejoins as in a rebuild: `/current` serves those that have, and the complete answer waits for all |
+| No site is awaited any more | Each site that still counts by a certificate of the backup, such as a retired one, starts a generation |

@@ -37,3 +37,16 @@ inherits nothing.
 A virtual machine that is restored with its memory brings the record back. The record has the boot time, which moves once the clock is corrected, so
 only a start before that correction is deceived, and only while the peer with the later writes is down. A snapshot of a running process was never detected.
 A step of the clock by a second or more also moves the boot time, and so costs the next restart its proof.
+
+## Rules in release 0.5
+
+A replica writes its term and its last synced entry to a file in `/dev/shm` before any message leaves it or any command has an effect (`FenceRecord`).
+No backup contains that file, so it bounds the replica's votes and acknowledgements even if the disk is restored. The file is private, locked,
+and named after a random id in the data directory's `volatile-record-id`. A mirrored site has one too.
+
+| Event | The next start |
+|---|---|
+| The process or its container restarts, also on a restored or moved directory | Has the record |
+| A reboot, another machine, an empty directory, or a step of the clock by a second | Gets a new record |
+| The file has another owner or mode, a running process has it, or `/dev/shm` is no tmpfs | The same |
+| The replica has run with another record since | Ignores it. Every probe names the caller's record, and that run had to probe a member of every majority |
