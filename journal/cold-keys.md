@@ -83,3 +83,14 @@ producers, and more as it fills. Idle producers and sources therefore move to ru
 the name.
 
 The single bound did not last: see [costs that grow with age](costs-that-grow-with-age.md). Later, scans moved off the writer thread, and the pause between them went: see [window storage](window-storage.md).
+
+## Rules in release 0.5
+
+A key's count is its count in the table plus its counts in the runs. Ingest never reads a run. Each run lists the hashes of its
+largest counts, one for 1,024 entries, and one bound on all others (`LargeCounts`). Their sums bound each key's count on disk, so a tick looks up only
+the keys that can exceed the border or their own offsets. Cold counts are cached, and after a spill only the new run is read.
+
+If the bounds are too high, the query returns the keys above them, and a `KeyScan` reads all runs in the background. That takes flat traffic,
+or runs of a release before 0.5.0. In a flood of single-use keys no scan can prove the last ranks while cuts advance. The popular keys are
+still reported in every tick, and the scan is repeated only when the runs have doubled or the flood has ended.
+`edgetopk_site_cold_lookups_total` and `edgetopk_site_cold_scans_total` count both.

@@ -84,3 +84,10 @@ The last with the first, for records whose excess over the borders is small, loo
 sum of the sites' largest counts exceeds the largest sum.
 
 `cdn` has another limit after one to three months. Its objects beyond rank 15,360 are never replaced, so they overtake the others, and about 18,000 are then above the border.
+
+## The basis of the sizing table
+
+- The figures for a day, a week, a month and an hour's window are extrapolated. Merged runs took 2.5 GB an hour over 5.5 hours. `EdgetopkDiskFullInTwoDays` warns of the growth.
+- Provision twice the data of a ranking over all time or a calendar period, because a merge can rewrite all its runs before it deletes them.
+- A calendar ranking is counted twice, and keeps each period that waits.
+- Raise the limit if the recurring keys do not fit: each spill logs and writes them again.

@@ -92,3 +92,22 @@ The first answers of a 400-site cluster were late, and cuts were a suspect. They
 | Slowest of a flash crowd, 800,000 events | 11-17 | 11-14 |
 
 The time was in boxed heaps, a second selection that only cold keys need, and a walk of up to 31 records for each key.
+
+## Rules in release 0.5
+
+`--memory-limit` is 16 MiB to 8 GiB, and can change between starts. The tables get the limit minus 224 MiB for the JVM and
+the network buffers, and at least a quarter of it. A heap that grows beyond 64 MiB, as with the search for tied keys, takes the excess from that
+share, and the tables return their unused memory. Below about 256 MiB the JVM's own 100 to 200 MB dominate. Capacity is
+checked between batches, so one batch can pass the share by up to 64 MB. `BatchLimits` refuses a batch with more new keys than
+that, or whose events can take over an eighth of the heap in the log: 4 bytes each for a key, 6 for a weight and 3 for a window.
+
+A key takes its length plus about 21 bytes of direct memory. Each ranking adds 1 byte for every key, or 2 to 8 as its counts need, in the
+ranges of 65,536 ids of which it counts a sixteenth. Elsewhere it adds about 16 bytes for each key that it counts.
+A delta takes about 2.5 bytes of heap for each key and pane, which count twice against the limit. `HeapPacer` starts a concurrent
+collection whenever the heap has grown by half.
+
+At three quarters of the share, or two thirds with several rankings, the tables *spill*: they are frozen, and written in the background as one sorted run for each
+ranking, with the keys stored once. The next tables retain each ranking's hot keys with all their panes: the 16,384 largest, the 16,384 that grew the
+most, and any others near the top. In a small table those sets shrink, but up to a quarter of it still holds the 4k largest keys of each
+ranking, by ascending k. A query releases the tables before it reads a run, so it delays no spill. The next tables get half of the rest at once, and more with the spill's progress, so a saturated site slows
+down instead of stopping. A heap that grows during a spill brings the next one forward, and takes nothing from this one. A batch that has waited for 2 s while the table is full gets 429.

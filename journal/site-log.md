@@ -73,3 +73,33 @@ directory changes and full disks. 10,000 seeds passed once, and 200 run in the b
 Of 14 bugs planted in a copy (dropped syncs, stale bounds, lost sender updates), it caught 12 within 73 seeds.
 One survivor was the missing directory sync at start, which needs a kill and then a power loss at the right operations;
 `RecoveryTest` now has that case. The other removed a check that matters only if someone deletes the newest snapshot.
+
+## Rules in release 0.5
+
+2. **Sync.** All batches of the group are one log frame. New keys beyond 2 MiB precede it in frames of their own, and all
+   of these are one new segment, which gets its name when it is synced. A second sync saves the commit mark. With mirrors,
+   one of them must do both too.
+
+| State | In memory | On disk, once evicted |
+|---|---|---|
+| Producer | The last sequence, and the positions, time and body fingerprint of the last 32 batches | The last batch |
+| Source | The ranges of counted offsets, in pages of 4,096. Adjacent ranges are one | The same |
+
+They take 8 MiB of heap. Beyond that the least recently active move to runs, so a retry is recognised however late it
+comes. Each producer id ever used keeps about 40 bytes plus its length on disk, and each gap in a source about 10.
+
+A site loads the latest snapshot, opens the widest runs that cover its spills, replays the log and appends an
+incarnation. It deletes the files that a crash has left unfinished. Events refer to keys only by id, so `KeyReplay` fills the dictionary
+beside them, and its index is ordered once at the end. The time follows the log since the last spill, and so `--memory-limit`.
+
+| Finding | Result |
+|---|---|
+| An invalid last frame above the commit mark | It was never acknowledged, and is cut off. |
+| An invalid frame below the commit mark, or before a valid frame | The site refuses to start, and names the file and the offset. |
+| A missing or truncated file, or a damaged snapshot | The same |
+| A damaged block in a run | The site exits when a lookup, a merge or a copy for a mirror reads it. |
+| An empty directory or an older backup | The site starts. The coordinator detects it, see operations.md. |
+
+Copy a data directory only while its site is stopped, or from an atomic file system snapshot. Keep its mode, as `cp -a` does:
+every node sets 0700 on its data directory if other users could enter it, because keys can be client addresses. It only warns about a
+directory that has the sticky bit or files of another user. `bin/edgetopk` also keeps other users from reading the files that a node creates.

@@ -151,3 +151,35 @@ Windows were at first not merged, on the guess that the events would soon leave.
 seconds, so a merged pane takes the name of its time plus the attempt's number, and expiry, spills and runs need no change. A second
 dimension beside the pane would have changed every entry of a run. The price is a limit of 999 attempts for each receiving site.
 
+
+## Rules in release 0.5
+
+| Case | Rule |
+|---|---|
+| A ranking is adopted | The registration record names its first position. A batch that was parsed without it is refused, and projected again |
+| An event is late | It adds to its own pane. Before the window's logged start, it is counted as too old |
+| An event has no time, or a future one | It gets the batch's `time_ms`: the event clock, but never before a window's start |
+| The site has no leader | After 10 s `WindowExpiry` moves the windows by the monotonic clock, 10 s late. Periods that await a final answer stay. With a leader, the protocol passes the earlier of the leader's and the site's start |
+| A batch would take a ranking's total past 2^60 | That ranking leaves it out, the reply says so, and ingest goes on. A ranking over all time stops for good. A window is blocked until the batch's time has left it |
+| A window has added 2^60 in all | Its progress, the time axis of the estimates, restarts at its total |
+
+A spill is also how keys leave the dictionary. One runs when a quarter of the keys are in no ranking any more, and after a
+ranking is deleted. A window's run is deleted whole, with the first snapshot after its newest pane has expired. Log
+segments with a deleted ranking's keys are kept for a lagging or absent mirror for 20 s; after that it needs a full copy. While a group waits for a
+mirror, the runs of a deleted ranking are emptied, and after 20 s the group is counted, so that its keys can leave the log and the snapshot.
+The site then reports nothing until a mirror confirms that group.
+
+A snapshot is written when the events in the log take half its size, and at least 16 MiB, and after each spill. It replaces
+the earlier snapshot and log segments. If a clock has gone back, it ends with the highest time of any batch.
+
+A *section* is a length, a stored length, and a zstd frame of level 1 or, if that gains nothing, the bytes. A process that cannot load
+the native library, as with a `noexec` `java.io.tmpdir`, logs a warning, stores the bytes, and reads frames with a decoder in Java.
+
+A run is sorted by a 32-bit komihash of the key, whose seed is random for each log, then by key. A block has 32 KiB of entries, as sections:
+the hashes and lengths, the keys, and the counts. An index page follows each 256 blocks, and the file ends with an index of the pages and the large
+counts, so a lookup reads one page and one block. A run is merged with all newer ones when they have 2.5 times its entries, also while older
+ones are being merged, and in a sliding window only if it has over 64 runs and they span at most an eighth of it.
+
+Rankings share a spill's file if one has all of its keys and each other over half of them, as those with one key and filter do. A key's counts
+are then pairs of an index and an amount, and each ranking's reference maps its indexes to panes. The file is
+deleted with its last run. If the ranking with all keys is deleted, each run with fewer is copied out.
