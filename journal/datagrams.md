@@ -103,3 +103,42 @@ benchmark, and the comparison is of the rest.
 | A tick of 1,600 ms | Measured: regional 46.5 in 0.80 packets, drifting 65.1, flash crowd 210 | Two rounds took the delay to 1.80 s at 1,500 ms, and a repair adds 0.11 s. The longer tick would spend the room that both need together |
 | Rarer probes of idle links | Up to 3.4 | The followers' warning now depends on those links |
 | No connection id in reports; find the link by source address | 1.4, calculated | A second header format and an address table, for 3% |
+
+## Rules in release 0.5
+
+Datagrams go to the port number of the TLS link, and replace TLS only after they have made a round trip. Every replica sends keys
+when a link opens. For 2 s after a `STREAM` frame, frames then go on both paths, so that a lost segment does not delay a new session. A coordinator does that
+only within 2 s of a datagram from the site, and otherwise its `OFFER` has new keys.
+
+The session splits a message over 1,180 bytes into fragments of that size (`Fragments`), except a hello or resume.
+A bulk message is split into fragments of one second of the link, each of which renews the session.
+
+Any other frame uses TLS alone if it exceeds 1,183 bytes, if 64 frames are unacknowledged, or while over 1,200 bytes wait for the
+site's `--link-kbit`. Datagrams are therefore never queued, or fragmented by IP. Bulk frames do not count as waiting, because the session
+leaves room beside them. A relayed link uses only TLS.
+
+| end | what is missing |
+|---|---|
+| either | a frame before one that has arrived, for 20 ms; or an announced frame, for that and the time of two full datagrams |
+| leader | a report after its tick, the reply to an urgent frame, or the acknowledgement of a frame in the next report |
+| site | any packet for 10 s. The leader sends a heartbeat after so long a silence |
+
+The timeout is the largest of the last 16 delays, at most 100 ms above their median, plus 30 ms. Replies have delays of their own. Any frame ends the expectation of a report, so the leader
+renews it after each. The first request goes on both paths, and the peer repeats its unacknowledged frames on each. So a report is in time even if UDP has just been
+blocked. Later requests become rarer while the peer is only late.
+
+A burst takes time on a slow link. So the leader adds the time of the site's last tick to its timeout, and the site repeats no frame that is still queued
+behind its burst.
+
+| the link | then |
+|---|---|
+| Has lost a frame | The request is two datagrams, each of which gets a response. That for an overdue reply is one |
+| Has lost a request or its response, or another frame shortly before | The request is three datagrams |
+| Loses about 5% or more, which takes 40 to 100 datagrams to tell from 1% | The leader sends `LOSSY`, and both ends send one more copy of each frame until `CLEAN` |
+
+| datagram | sent | effect |
+|---|---|---|
+| A test request, one byte | By a coordinator, at each change of leader, for a stalled frame, and in reply to an unknown connection id from a host that has had a link, or from any in the first 20 s after a start | The site probes its links, at most once in 5 s for each link |
+| An announcement, the CRC-32C of the site's id | By a site that reports in datagrams, to one follower every 25 s. It costs 1.3 IP bytes a second, which the simulator omits | If it comes from the host of that site's link, the follower sends its test requests to that port |
+
+With over 127 unacknowledged frames, the receiver also tries the acknowledgement near the previous one.

@@ -104,3 +104,30 @@ same test, from either end. One timeout was not enough: at 1% loss it would clos
 Without a firewall a kill took 0.50 to 0.82 s from the fault, and the difference is TCP's first retransmission and a handshake. The gap of
 5.45 s began 4.4 s before the kill, and its cause was not isolated. A small frame that takes TLS alone because the link is busy was not monitored then. It
 is now. Three more faults on a busy machine then had gaps of 1.52, 2.40 and 2.57 s, and two after a NAT's restart 1.57 and 2.29 s.
+
+## Rules in release 0.5
+
+| failure | how the site learns of it |
+|---|---|
+| The leader's process ends, or it is replaced | TCP's reset, or a follower's notice, as without datagrams |
+| The site is cut off from the leader only | The leader marks it unreachable, and each follower that applies this sends it a `Probe`. The site closes the link if the leader is silent for 2.5 s while TCP retransmits |
+| The follower that relays for the site is paused, or the leader behind it | By another follower's `Probe` or notice of a later term. The site asks the leader for a confirmation, and tries another relay if the leader then sends nothing for 10 s |
+| The site is cut off from all replicas | By the missing heartbeat, within 12.5 s. If the partition ends sooner, by `CLOSE`, which the leader repeats every 500 ms after its TCP timeout |
+| A NAT forgets the site's mappings | Reports continue from a new address, which the leader adopts. It then sends a `Probe`, tests the TLS connection, and sends `CLOSE` if that is dead |
+| A firewall forgets only the TCP connection | Reports continue. The site tests its links at its next probe, or when TCP has twice timed out on a write of either end |
+| The leader fails after that | By a follower's test request |
+| The leader loses power, and no follower can reach the site | By the missing heartbeat, within 12.5 s and a round trip. If a coordinator is back on that port sooner, by its reply to the next report |
+
+The last case is slower than on TLS, where TCP's timeout takes 4 s. Blocking the UDP port restores that. A leader whose
+kernel still acknowledges is paused or overloaded, so the site keeps that link and continues on TLS.
+
+At any of these signs the site probes all its links. If TCP retransmits a probe, `ConnectionTester` opens a second connection. When
+the peer's kernel answers that one and has still not acknowledged the probe, the link is dead, and is replaced at once.
+Its datagrams continue until the new link is open, so the site misses only the round trip and the commit that start a session.
+
+| on Linux | time |
+|---|---|
+| Sent bytes stay unacknowledged | The connection ends after 4 s |
+| A connection is idle | Keepalives start after 120 s at a site, and 900 s at a coordinator. It ends when five in a row, 2 s apart, are lost |
+| A replica is unreachable, and the site has no leader | A retry within 0.5 s, and after 20 failures within 2 s |
+| The same while the site has a leader | Retries slow down to one in 45 s. Each probe also causes one, and the leader sends a probe when a replica has restarted |
