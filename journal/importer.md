@@ -69,3 +69,7 @@ other work. One run each:
 | `-Xmx2g`, and the leader is killed 1 s after its first chunk | 44 to 50 s | 1,004 MB |
 
 All replicas then served the same bytes. Within 45 s a snapshot of format 5 had replaced the old one and the chunks.
+
+## Rules in release 0.5
+
+A converted certificate allows no count that the old one excludes, except that a key without a rule can have wider bounds than in formats 1 and 2. Every ranking continues from its last versions and watermarks. All sites are stale until they report, and the samples behind `rates=true` start again.

@@ -50,3 +50,10 @@ On b093684:
   to learn a name, and a lost site's fingerprint gives no lower bound.
 
 A wrong guess: a first border of 1 from a fraction of 0.6 on blocked rankings of a single site. It starts at 0.65.
+
+## The codes of due counts in release 0.5
+
+| a due count | is coded as |
+|---|---|
+| Follows the same key's count in rankings of about the same events | The residual against the most precise increment so far (`SharedIncrements`). This only predicts: no bound depends on it |
+| Expects few events, in a tick without an expiry | The number of events, with a Poisson distribution. For weights, whether there are any, and then the residual |
