@@ -39,3 +39,25 @@ Eight single-line mutations of the production code were run against 200 seeds of
 `MirrorProtocolTest` found two more. Three removed syncs (of a backlog, of the install marker and of the epoch) survived,
 because a random power loss seldom falls in those windows. `MirrorPowerLossTest` now cuts power at every operation, and
 finds all three. The eighth removed a directory sync that opening the copy also does.
+
+## Rules in release 0.5
+
+4. **Full copy.** Both ends verify every block's checksum, and a sender with a damaged one exits. The receiver stores the
+   files beside its own, opens them, checks that they contain its log, and then switches atomically. A site whose rebuild has
+   failed tries the other mirror first.
+
+A mirror whose next table outgrows what its site allows during a spill waits for that spill, which keeps it within the site's memory limit.
+A mirror refuses a site with a later format version, which retries.
+
+| Event | What happens | What to do |
+|---|---|---|
+| One of two mirrors is slow or down | Nothing. The site keeps up to 512 MiB of log for it | Restart it |
+| No mirror confirms for 2 s | The site answers 503, and keeps reporting its saved events. To erase a ranking that is deleted meanwhile, it stops reporting 20 s later | Restart the mirrors |
+| A mirror's disk is nearly full | It saves one more batch without confirming it, and its `/readyz` says why. Without another mirror the site answers 503. Deleting the ranking that filled it frees its space, and so does the expiry of a quarter of its keys | Add space, or delete that ranking |
+| A mirror's disk is full and its `reserve` is used up, as when the other mirror goes on confirming | It takes no frame, so it frees nothing | Add space. Or empty its directory once the other mirror is `in_sync` |
+| One of two mirrors returns with an old or empty disk | It catches up under load, from the log or from a full copy | Nothing |
+| A mirror restarts while the other is down, an only mirror restarts while the site reaches no leader, or every mirror has lost its disk | The site answers 503 | See below |
+| The site returns with an old or empty disk, or on a new machine | It rebuilds before it answers. Retried batches still count once | Start it with the same id, certificate and `--mirror` |
+| The site or a mirror exits with a corrupt file | Nothing is overwritten | Move that data directory away, and start the node again |
+| The site starts while a mirror is down | It continues with the other one, unless its machine has rebooted or its disk was restored | See below |
+| Two processes run as one site | The one that started first stops acknowledging and reporting | Stop one, and restart the other if it is `superseded` |

@@ -59,3 +59,16 @@ An independent review confirmed that, but found the new test weaker: after one d
 good. A planted site that waited again after each skip failed 10 of 2,000 seeds, against 59 before. The operator now skips
 once for each lost disk, which restores the 59, and an ignored skip is a planted bug. A site that acknowledges without its
 mirror after a skip escapes the simulator in every version; `MirrorModelTest` catches it.
+
+## Rules in release 0.5
+
+| The mirror stays `unverified` because | Way out |
+|---|---|
+| The site reaches no leader | Restore that link |
+| The other mirror is down | Start that one, or skip the check |
+| The only mirror, or both, returned with an old or empty disk | Skip the check |
+| One lost its disk, and the other restarted before its first copy was complete | Skip the check |
+
+The mirrors fence off the old process, and the coordinator does if they lose their disks, because it has committed the new one.
+Still stop the old process as soon as you can. If the new one starts with `mirrors skip`, or without `--mirror`, while the old one
+still reaches the omitted mirror, the two can acknowledge different events. The result is a `conflict`, and the events cannot be merged.
