@@ -48,3 +48,13 @@ delay stayed under 1.5 s.
 
 So an acknowledgement can still wait for one step and its sync. At these rates, 60 million records take 33 to 40 s. The writer's lookups and syncs, and the
 reader's decoding, take about equal time.
+
+## Rules in release 0.5
+
+| Rule | Because |
+|---|---|
+| It ends at the first position that is not retained, or whose time or labels are doubtful | A coverage is one range |
+| A cut's *revision* is its watermark plus the log's steps | A held cut must not gain counts, and a step takes no position |
+| The coverage bounds the times of the positions before `first` | `LateAdoptions` derives `gap_first` from it, and `BackfillProgress` the progress, also after a rebuild |
+| That bound ends a late adoption's gap only if the sites' clocks confirmed the time of the creation | Otherwise only positions are sound |
+| A closing period stays empty until its own backfill has ended | Its answer is final |

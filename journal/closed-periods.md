@@ -88,3 +88,30 @@ A week or a month is one pane, like a day, so only its boundaries were new. A we
   and one pass a minute covers all.
 
 A month of single-use keys stays on a site's disk until the month is final: 4.7 TB at 200,000 events/s with 10% of them, extrapolated.
+
+## Rules in release 0.5
+
+A lost site's certificate stays in the proof, so sites need not all be up at once. A site that was cut off can have events of any period before its
+retirement, so only a period that begins after that counts it as complete. A coverage that ends after the period means that a wrong clock may have
+moved events across its boundaries or ended its grace early, or that the site adopted the ranking late.
+
+| Source | Delay |
+|---|---|
+| A sender that reports to `SenderMonitor` | Its lag plus the report's age, by the site's `clock_ms`. It is unknown after the site's start until it reports. None once it has been silent for 15 minutes |
+| Any other | Unbounded after a start or a refusal of events, until a whole grace has passed without a batch whose events are all older than the grace |
+| Limit | An hour, once the site has accepted events for an hour |
+
+The first event that comes after that logs a *pane close*. The pane keeps the watermark before it, and takes no more events, even if the clock goes back.
+A closed pane, or any sender that is still behind the grace, sets `Coverage.lacksInput`.
+
+- A site offers the times of its copies of each calendar ranking, on each new link and after each change.
+- The leader writes an answer while fewer than three reachable sites have it. It takes sites outside the ranking only if that has fewer than three.
+  A period closes with fewer copies, but at least one, if no other reachable site can take it.
+- A replica reads an answer that its history lacks after it has merged its peers' files. A wrong checksum makes it read another site's.
+- The leader deletes the copies beyond the retention, and a site those of a deleted ranking.
+
+A transfer takes an eighth of `--link-kbit`. Mirrors and merges do not carry the copies.
+
+If the leader's JDK has other offsets for the next 400 days, it commits rules that equal the old ones up to a minute from then and the new
+ones after it (`ZoneRuleUpdates`). It waits until every replica reports the same version of the zone database, the closing period is open, and the
+ranking's sites are reachable.

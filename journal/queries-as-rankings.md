@@ -69,3 +69,21 @@ With the restored workload, 389 seeds with queries pass, 411 and 627 among them.
 fits the limit is `state_limit` while a query has a share, and late for seconds. The fix is a share that queries do not take from the rankings.
 
 A [backfill](backfill.md) reads the same records, but cannot use a query's counts: they are bounded, and have no panes.
+
+## Rules in release 0.5
+
+| Entry | Window | Sites |
+|---|---|---|
+| `/records` | `Window.Retention` | Keep its key fields of each record. Its id lasts until a purge, and names the files, so a site that has missed a purge still deletes them. A snapshot then erases the queries from its log |
+| `/query/ID` | `Window.Past` | Scan those records, and certify the counts like those of a closing period |
+
+A coverage has at most 16 gaps. Beyond that the nearest are joined, and the records between them are left out.
+
+A site starts the scan when it saves the entry, at its watermark of that moment. `BlockCounter` applies the ranking's own `RecordFilter` once to each
+distinct value of a block. A large dictionary is in 16 parts by hash, so a `match` decompresses one. Until the scan ends, the cut is empty, and the end of its window shows the progress.
+
+`BoundedCounts` holds exact counts in 16 MiB, and sums the keys that do not fit by hash. Those sums bound every other key, as a border does. If
+a plan needs a lower border, a second pass gives the room to the highest. A round that asks for a key without an exact count costs a further pass, so
+the scan keeps its files open. If that pass fails, the site starts a new session and scans again.
+
+`records retain` and `records purge` each start an empty query. Its scan follows the command in the store's queue, so its result names the sites that have applied it.
