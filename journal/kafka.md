@@ -40,3 +40,10 @@ record. Avoiding that means parsing its batches here, which is not worth the ris
 
 A backlog in 200 partitions first took 565 MB, and failed with a heap of 96 MB. Kafka delivers a backlog partition by partition, and each kept the buffer of its
 largest batch until its next one. Every round now trims all buffers.
+
+## Rules in release 0.5
+
+A partition is a stream whose offsets are Kafka's, named by the ids of the cluster and the topic. Every 200 ms, or at 4 MiB, each partition's
+records go as one range, eight requests at a time. A partition is paused from its assignment, and after any refusal, until the site has stated
+its offset. So the group's assignment and committed offsets decide no count, except after a lost log: the commit's metadata has the last 60 checkpoints.
+Acknowledgements that no commit has recorded are sent again then, and count twice if the lost log had reported them.

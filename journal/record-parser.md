@@ -91,3 +91,37 @@ events a CPU-second, and Jackson 1.24, 1.25 and 1.29. Neither reaches 2.
 Jackson stays, at that price: JSON syntax is not this product's job, and NDJSON at 200,000 events/s costs only 0.05 core more.
 Its byte parser would save about 35 ns on a short line and 200 on a long one. It refuses the invalid UTF-8 that nginx copies from
 headers, so it would need a second parser as a fallback, or a masked copy of each line.
+
+## Rules in release 0.5
+
+The body is never modified: if a ranking is created while a batch waits,
+the store refuses it, and `BatchSubmitter` projects it again. A body without a valid record gets 400 only after the writer has
+confirmed that it accepts events, and has the same rankings.
+
+- A false condition filters a record, even if another of the ranking's fields is missing. Otherwise a missing or invalid
+  field skips it. `=` and `!=` compare whole numbers exactly, and like `^=` all other values as bytes. The other operators compare doubles.
+- Plain keys are exact: a key may contain a NUL, or a CR if its body has an LF. With `origin=file`, and in every other
+  format, a line loses leading byte-order marks and NULs, and is rejected for a CR or a NUL inside it.
+- `origin=file` also skips the whole-body checks, because a part of a file starts at an arbitrary line. So does `format=keys` with
+  an empty first line, as the Java producer sends it.
+- A `line_field` with several lines is rejected whole, since one source offset cannot describe a part of it.
+- In a JSON body with another `format` and no `line_field`, `key_field` names the line's field.
+- A request without parameters whose `Producer-Id` is `ship-UUID` or `java-UUID` means `format=keys`.
+- `ship` ends a batch before the trailing parts of a split line. If a line stays open behind the other stream's, the next
+  request has `open_streams`, so that its tail is rejected. So does the first request of a file whose previous generation ends in an open line.
+- `JoinedLines` finds a second line by its quoted request, or by Squid's result code. An unquoted `log_format` without `$request` shows one only
+  if a value becomes impossible.
+- `TableHeader` takes a later line for a header if it has the key's column, and at least two and over half of its values are current names.
+- A value of a `log_format` ends at the next literal. If a later value then repeats its whole literal, `ColumnSearch` compares the
+  divisions. A value that is unusual for its variable's `ColumnSyntax` has the penalty 1, or 2 with a space, and appended fields have 2.
+  The search keeps the values that all divisions of the lowest penalty share. It tries the penalties 0 to 6, each within 64 KiB and 16
+  passes over the line. A target that extends over a space delimiter rejects the line, since it cannot be told from an unknown field.
+
+| Limit | Value |
+|---|---|
+| JSON nesting; a field's name | 64 levels; 1,024 bytes |
+| JSON records beyond those limits, and NDJSON objects with syntax errors, in one body | 50,000 |
+| Sources in one body; a source's name; an offset | 1,024; 341 characters; 18 digits |
+| A CSV header or `#Fields` line | 4,096 bytes |
+| Repetitions of one syslog message | 10,000 |
+| A zstd window | 8 MiB |

@@ -55,3 +55,36 @@ two showed this. Two more read a headerless CSV file with an older header while 
 
 A run on 3 million combined lines took 3.5 to 3.8 CPU-seconds, against 3.0 to 3.2 in 0.4.0 (three alternating runs on a loaded machine). About 0.2 s of
 that is the start. The rest has not been located.
+
+## Rules in release 0.5
+
+A *generation* here is a file generation.
+
+A *fingerprint* is the first KiB of a content, and a checksum of the last KiB that was sent or sampled. Content is *distinctive* if its
+first 64 KiB have two different records, and either times or at least 10 records. A scan decides in this order:
+
+| A file | Is |
+|---|---|
+| Has the inode, the birth time and the fingerprint of a generation | That generation |
+| Has the fingerprint of a generation whose file is gone | Its continuation, if the content is distinctive or no unseen rotation can have that name and time |
+| Is at the followed path | New. It is held if it repeats time-stamped lines, a file of its pattern whose name it has with a number, or the start of a previous file that is gone |
+| Repeats distinctive content of a present file | A copy. It is held if an unseen rotation can have repeated that content |
+| Has a rotated name, and the proof below | New |
+| Has a rotated name, and is older than the first run | Excluded. A run that names it ships it |
+| Has a rotated name; or a similar one and the time of an unseen rotation, while the scheme is unknown | Held |
+
+A name is *rotated* if logrotate gives it, `--rotated` matches it, or the file system has reported the rename. An unseen file is
+proven new if all of these hold:
+
+- The path changed its generation while nothing watched, and the file was last written in that interval.
+- The generation from before the interval has been found, so the file is not its edited copy.
+- Its logrotate name is newer than that generation's. Without such an order, no known file of its name has vanished, nor one that retention would have kept.
+
+A file that left the path before a scan saw it is compared through its open descriptor. It is new unless it repeats a known generation.
+
+A partial last line waits for its line feed, and in a rotated file for `--rotation-wait` without writes. Leading NULs of a writer
+without `O_APPEND` are skipped. An archive of more than 1 MiB is recognized by its head and its time or gzip trailer; any other is
+decompressed for the comparison, which delays the live file. A named file is compared by the CRC32C of all its shipped bytes.
+
+The table keeps every named file, and the last 2,000 followed generations whose files are gone. The first run imports the state files of versions 3
+and 4, and leaves markers that older releases refuse. When a site answers, their pending batch is settled by its producer sequence, and the stream starts after it.
