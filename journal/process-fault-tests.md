@@ -84,3 +84,23 @@ The weakest figures:
 - A relay took 9 s, of which 4 s is the user timeout. The sites are flagged stale meanwhile.
 - Cutting off a follower made one site stale for 6 s. Since the previous partition it had kept reporting through that follower's
   relay, although its direct link was back. Since `eb6adb8` a site leaves a relay for the direct link; this run was not repeated.
+
+## The classes and their options in release 0.5
+
+| Class | Faults |
+|---|---|
+| `CrashIT` | SIGKILL of a site, of the leader and of every node; SIGSTOP of a site and of the leader |
+| `PartitionIT` | A leader cut off, one-way cuts, a site that reaches only followers, silently dropped links with and without a new UDP address, late reports. Linux only |
+| `CoordinatorDiskLossIT` | A replica with an empty or old disk, every disk lost, a replica replaced under a new id |
+| `SiteDiskLossIT` | A site with an empty or old disk, `sites retire`, `sites reset` |
+| `MirrorIT` | Lost disks and processes of a mirrored site and of its mirrors |
+| `WindowIT` | Crashes while windows expire, idle sites, a site lost for longer than a window, failover during create and delete |
+| `StalledReadersIT` | Readers that accept nothing, of more responses than the heap holds |
+| `ClosedPeriodIT` | Late events, a site that is down across the boundary, restarts and failover while a period closes. It recounts the final answer itself |
+| `RankingsUpgradeIT`, `UpgradeMistakesIT` | The upgrade from the previous release: after a crash, with windows, history and an empty replica; and with each step tried too early. `SITE_JAVA` names another JDK's `java` for the upgraded sites |
+
+`-Dedgetopk.fault.sites=N` and `-Dedgetopk.fault.rate=N` raise the load, and `-Dedgetopk.upgrade.answers=N` lengthens the stay in each
+mixed state. `.ci/build-previous-release` names the previous release and builds it from the Git history. Each test logs its cluster's
+directory, which has the nodes' logs and is kept after a failure.
+
+The `Dashboard*IT` classes run each case in Chromium and in Firefox, with real pointer and keyboard input over WebDriver BiDi.
