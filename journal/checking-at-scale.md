@@ -83,3 +83,44 @@ real file of 101,000 acknowledgements, with a flush every second:
 I expected a binary format to win clearly. It does not, so the rows are JSON: the file stays readable with `zcat`, and
 entries keep their order. The body size moved to the traffic sample of each second, and latency is rounded up to 0.1 ms.
 Answers stay plain JSON; at 4,000 sites they take 32 MB for 720 versions.
+
+## The tools for several machines in release 0.5
+
+- A history file is gzip-compressed JSON lines. It holds positions and times but no events: `check` generates the
+  streams again and counts every event, on all cores: 5 to 10 million events a second for each core and ranking of `cdn --records`.
+  `--ranking NAME` divides that work among machines.
+  A feeder's file grows with its batches, so a longer `--batch-interval` shrinks it.
+- Delays compare the clocks of two machines. Synchronize them, and give the remaining error as `--clock-skew`; the
+  checks of P3 and P4 allow for it.
+- If a feeder dies with its machine, start it again with `--resume` and a new history file, and check both files. Keep
+  the files on a disk that survives the fault.
+
+| Action | Effect |
+|---|---|
+| `kill-in-round setup 1 /logs` | On the leader's machine, here that of `c1`: kills it when it starts its next resolution round. Needs curl 7.84 or later |
+| `sample setup /logs` | Every 5 s, prints the Unix time, and the summed CPU seconds and resident MB of the machine's nodes |
+
+To see where the time goes, run `benchmarks/load/sample-threads` beside the nodes of every machine. `benchmarks/load/summarize-phases` then gives, for each phase that you
+name, the sites' delays, and how long they and the leader were computing, waiting for a core, on disk and sending. With `--log-level debug` a coordinator logs each entry and each slow step.
+Limit the bandwidth of the sites' machines only: a limit on a coordinator's drops its bursts to all sites.
+
+A modelled site with six rankings takes 2.4 ms of CPU time a tick, once compiled, and its check about 7 MB of memory.
+
+`benchmarks/replay` measures what every replica does with the log, without Raft and links. It records a WAN scenario, applies its log in one
+process with each site copied `--copies` times, and checks every proof. It prints CPU time and allocated bytes for each entry of a certificate, memory, and a snapshot's cost.
+
+```sh
+benchmarks/replay --sites 100 --warm-up 40 --seconds 40 --measured-seconds 40 --copies 40 --log six.log   # Reuses six.log, which only this build can read
+```
+
+| Reads | Latency | Failure |
+|---|---|---|
+| Requests | From the scheduled time to the last byte, so a stall counts for every request that it delays | A scheduled request without an answer 5 s after the end. It is not repeated |
+| Streams | From the leader's timestamp, which a version is, to the last byte. It includes the difference between the two clocks | A stream that ends, cannot be opened, or lacks the last version 5 s after the end |
+
+Each request, and the first event of each stream, must return a version at least as new as any that was received before
+it began. A stream's versions must increase. After a failure, a connection moves to the next URL. The exit code is 1
+after any failure or violation, so also after a change of leader, which ends the streams.
+
+Only the version of an answer is parsed; `read` and `check` check the content. Answers are requested with
+gzip, unless `--no-gzip` is given.

@@ -91,3 +91,14 @@ sum of the sites' largest counts exceeds the largest sum.
 - Provision twice the data of a ranking over all time or a calendar period, because a merge can rewrite all its runs before it deletes them.
 - A calendar ranking is counted twice, and keeps each period that waits.
 - Raise the limit if the recurring keys do not fit: each spill logs and writes them again.
+
+## The method of a soak in release 0.5
+
+`benchmarks/soak FORM` starts a cluster, runs this load on it, and prints 24 rows of delay, CPU, memory, disk, lookups and WAN bytes. Each run starts
+with 25 s at 400 events/s. With several sites, one is killed after 15 rows. `--minutes` shortens a form, `--segment-rate` ages live video faster, and `--launcher` runs another version.
+
+It ends at the first violation with exit code 1. The code is also 1 if it misses a target outside the kill's row (`SoakTargets`):
+
+- No scan, at most 4 lookups for 100 events, and at most 24 runs.
+- From the second half-hour on, the entries stay within 1.2 times, and only the disk of `default` grows. A shorter run compares its quarters.
+- Except in `small`: every answer within 2 s, no 429, and CPU time and memory within 1.2 times too.

@@ -45,3 +45,45 @@ With datagrams on both sides (seed 77, 300 s), the shared headers shrink and the
 | Regional | 48.4 | 101 | 2.09 | 239 | 4.9 |
 | Drifting | 67.0 | 109 | 1.63 | 272 | 4.1 |
 | Flash crowd | 248 | 308 | 1.24 | 840 | 3.4 |
+
+## What the load checker tests and reports in release 0.5
+
+`load` must be the only producer. A cluster that holds events is refused, unless its ranking is the one that the same
+workload options give at its watermarks. The streams then continue where they stopped.
+
+Nodes may be killed, paused or cut off during a run: a batch is retried with the same sequence number until it is
+acknowledged, and the site then catches up. All nodes must be back within `--recovery-timeout` of the end.
+`sites reset` during a run is reported as lost events.
+
+`load` finds the rankings by itself, also those created or deleted during the run, and recounts each over the sites' `first`,
+`watermark` and `window_start`. It does not check the following, and its report says so:
+
+- A ranking whose key is not one of `key`, `target`, `path`, `client` and `status`, whose condition is not on `status`, or whose
+  weight is not `bytes`.
+- A version whose window may still hold events of an earlier run, or starts among the last events of a killed feeder. Their times
+  are unknown.
+
+Give a new definition a new name during a run: for a moment, its answers would be checked against the old one.
+
+| Promise | A violation is |
+|---|---|
+| P1 | An acknowledgement whose positions overlap an earlier one or leave a gap; a watermark inside a batch or beyond the events sent; an acknowledged event that the last answer does not count (`flat` may end `blocked` instead). |
+| P2 | A ranking that differs from the recount at its watermarks in any key or position. |
+| Count bounds | A true count outside `[count_min, count_max]`. |
+| P3 | A read that returns an older version than any reader had before the read began; one version with two contents; a watermark or window that goes back. |
+| P4 | A read that omits an event acknowledged over 2 s before the read began, with no stale flag on the site; a dropped or excluded site; `live` with a stale site; a window that is too short, or over a step and 2 s too long. With `--max-delay`, any event that takes longer to appear. |
+| P5 | Messages at or above 1% of events. Checked for `zipf` and `regional`, from 1,000 events/s a site. |
+
+## The report
+
+A row for each `--report-interval` is followed by a summary that leaves out `--warmup`. `--output json` gives the same
+figures.
+
+| Figure | Meaning |
+|---|---|
+| Ack latency | From the first attempt to send a batch until its acknowledgement. A site has one batch in flight; one that falls behind shows as a lower event rate. |
+| Delay | From an event's acknowledgement until a reader first has an answer that counts it. Percentiles are over the events of the site with the highest p99. |
+| Gap | The longest time between two answers that each advance a watermark. |
+| WAN | Messages and socket bytes in both directions, with TLS, from the sites' `/v1/status`. TCP and IP headers are not included. |
+| IP bytes | Both directions, with all headers and ACKs, from the kernel's counters. Needs `feed --interface`. |
+| Forwarding | The events as uncompressed lines of text. |

@@ -45,3 +45,34 @@ the whole crowd, and the boundary would not be contested at all. From rank 80, t
 
 **The climb can take longer than 30 s.** After 10 minutes of counts, a climb of 30 s needs three times the normal
 traffic by itself. The crowd is capped at 60% of a load of 1.6 times, and then needs about two minutes.
+
+## The workloads in release 0.5
+
+Keys are request paths. By default there are 5 million, of about 64 bytes, with Zipf exponent 0.9. Site sizes are
+log-normal (sigma 0.7) and differ up to tenfold; `--rate` is their mean. Each site's rate varies by about 5% from second
+to second.
+
+| `--workload` | Traffic |
+|---|---|
+| `zipf` | The same distribution at every site. |
+| `regional` | Each key has a log-normal factor in each of 12 regions (sigma 1.0), and another at each site (sigma 0.3). |
+| `drifting` | Regional, and each key's log popularity follows a mean-reverting walk (sigma 0.5, 10 minutes). |
+| `flash-crowd` | Regional. At `--flash-start` the load rises to 1.6 times, and 300 new keys (3k if that is fewer) climb for 30 s. They then stay within a few counts of each other, with rank k among them. The climb is longer if it would take over 60% of the traffic. |
+| `mixed` | Regional, drifting from half of `--flash-start`, then the flash crowd as well. |
+| `ties` | Zipf over groups of 7 keys with equal counts, so that key order decides most ranks. |
+| `flat` | All keys equally likely. Exactness then needs nearly every count, so answers are late or blocked. |
+| `video` | Live channels whose audiences differ up to threefold. Each has a new segment every 6 s, `--segment-rate` a second in all. |
+| `cdn` | Drifting, with each popular object replaced by a new one every 10 minutes. A tenth is live video, and a tenth single-use keys. |
+| `cdn-crowd` | `cdn`, then the flash crowd as well. |
+| `channels` | Drifting, and half live video. Audiences differ a hundredfold, and 4 of 5 channels are watched in one region only. |
+| `replay` | `video`, with 1.5% of the requests for a random earlier segment. |
+
+`--single-use-share` adds single-use keys to any workload.
+
+An event depends only on the workload options, k, the number of sites, the site's rank by ID and the event's position.
+It is the same on every machine. Regional factors and drift apply to the 15,360 most popular keys.
+
+## Records and rankings
+
+With `--records`, an event is a line of the combined log format. It has one of 2 million clients, a status (0.5% are 5xx), a size
+(log-normal for each object, and a tenth partial) and the time of its batch.
