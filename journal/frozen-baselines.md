@@ -45,3 +45,24 @@ I ported the first three to a copy of 2d298932. Seed 1, IP bytes a second of a s
 | **Record the figures** (`TargetTable`) | Chosen. Each is the lower of both timings, so that the ratios do not gain from the new one. They hold for seed 1 and the table's sizes, so `--targets` refuses options that change a scenario |
 
 `--targets --baselines` prints the baselines in today's coding beside them. That ratio is what the adjustment factors themselves gain.
+
+## The methods in release 0.5
+
+| baseline | method |
+|---|---|
+| Exact counts | The product itself with `exact_counts`: zero slack in its own coding and transport, with the scenario's loss and faults |
+| Zero slack | The exact count of every watched key in every tick, and a border for the rest |
+| Shared zero slack | The same, with all rankings in one report as in the product: a key is named once a link, and one ranking's increments predict the others' counts |
+| Increment streams | The same, but rankings with one key, filter and weight share one stream of increments, and the coordinator remembers what will expire. It pays to split the increment of a tick in which a pane ends |
+| Textbook offsets | Babcock and Olston with constant offsets, extended to the order, with local repair and at most one round a tick |
+| TPUT | Cao and Wang's three phases in every tick, with pushed reports and thresholds weighted by site |
+| Per-tick deltas | The increase of every count of a Zipf catalogue, at its entropy, for one ranking only |
+| Forwarding | The compressed key of every counted event, for one ranking only |
+
+All but the first run in lockstep on the same rates and drift, with the product's tick and without delay, faults or a limit on bandwidth.
+They call the product's estimator, report codec and key compression, and pay for expiry and for exact, unrounded weights. Their rankings
+share datagrams, and they are charged the product's retransmissions and upkeep. The tail, and zero slack's first watch list, are free.
+
+The `floor` is an estimate of the least that a protocol with one datagram a tick could send, not a proved bound. It knows all rates,
+the true order and what expires, and needs no plan, round or upkeep. It names the first k + 1 keys once a link. Each site reports them
+at the entropy of their noise, to a resolution of the gap to the nearest neighbour over the number of sites.

@@ -5,7 +5,7 @@ The performance page at `d948698`, with its methods. Some of its commands have s
 ## WAN cost
 
 The production protocol on 400 simulated sites at 200,000 events/s each, k = 100, links of 256 kbit/s with round trips
-of 80 ms, for 10 minutes. [simulator.md](../docs/internals/simulator.md#wan-benchmark) defines the traffic, the accounting and the
+of 80 ms, for 10 minutes. [wan-benchmark.md](../docs/internals/wan-benchmark.md) defines the traffic, the accounting and the
 baselines. Figures are per site, in both directions, at the IP layer. Every answer was checked and none was wrong. No
 tuning used these seeds. Only `leader cores` depends on the machine, a shared 32-core AMD EPYC VM under other load.
 

@@ -120,3 +120,78 @@ losses were left: 1 to 2 bytes/s under drift, 7 in a stable 1-minute window (rep
 ## Scenarios that were dropped
 The old generator also had identical sites, keys that are large at one site only, evenly spread keys, a fixed number of ties, a staggered
 start and the end of a flash crowd. `load` cannot generate these, and they went with it. Commit 15f7ca6 has them.
+
+## The scenarios and the accounting in release 0.5
+
+| group | scenarios |
+|---|---|
+| `cdn` | `six`, with counts 5 minutes old, and `six-old`, an hour old. `create-five`, `six-from-empty` and `six-15m` start empty with `default`, and create the others at 30 s. `one` and `from-empty` have only `default`, at 200,000 keys/s |
+| `events` | `first-events`, `new-hour`, `hour-closed` and `hour-open`, whose grace lasts, have `default` and an hourly ranking at 200,000 keys/s. `five-created`; `crowd-arrives`; `sites-return`, in which 40 sites miss 310 s of a crowd; `short-outage`, in which they miss 20 s of counts that are a minute old |
+| `failures` | A replica is down; the leader is killed, paused or loses power; all sites lose power |
+| `isolation` | Beside `default`: 4 or 8 rankings of single-use keys (2 sites); 50 creations and deletions (20 sites); 250,000 equally active clients (2 sites on 8 Mbit/s). `old-segments` is `--workload replay` with 30 segments/s (18 sites) |
+| `sharing` | One window against four on the same key; one ranking against 12 regional ones; 32 rankings over four projections; 100 over 20, of which the last is created at 45 s |
+| `content` | Regional live channels (50 sites); `errors` alone, from empty and with a full window (6 sites); live video |
+| `core` | One ranking over all time at 200,000 events/s and 80 ms without loss, with counts an hour old: `zipf`, `regional`, `regional-young`, `drifting`, `flash-crowd`. The groups below vary these |
+| `windows` | 1m, 5m, 1h and bytes over 1h, on regional and drifting traffic |
+| `lost` | 0, 1, 8 or 40 sites are cut off, in a flash crowd, with video, under drift and while they have locators; one with six rankings |
+| `links`, `loss`, `paths` | Round trips up to 600 ms; 1% and 5% loss; bursts of loss, duplication, reordering, address changes, blocked UDP |
+| `shapes` | Zipf 0.6 and 1.2, k = 10 and 1,000, 200-byte keys, exact counts, equally popular keys, 90% single-use keys |
+| `large` | Six rankings at 4,000 sites; old segments at 400; 24 hours at 3 and 40 |
+
+| keys | in the model |
+|---|---|
+| Objects | The 5,000 that have the largest share, by requests or bytes, at any of 24 sites. Each replacement is judged anew |
+| Video segments, the flash crowd | All |
+| Clients | The 1,023 most active. They are drawn apart from the objects, and have no bytes |
+| The tail | An event becomes a single-use key if it exceeds the site's last search threshold, or weighs 0.01/k of a ranking's total. Otherwise it only adds to the total |
+
+A key of the tail never recurs, so the cost is understated while a border is at a few events. The column `searches truncated` shows
+how often a site searched below 0.01/k of its total. It does not apply where every key is modelled, as with floods and flat clients.
+
+A site finds its keys by locator until its modelled tables are full, at the default `--memory-limit` for one ranking and at 2 GiB for several, and again once a window
+has passed that spill. The tail collides with no locator.
+
+A ranking's key is `key`, `target`, `path` or `client`, or includes `request_id`, which differs in every event. Conditions are on
+`status`, the weight is `bytes`, and `sites=N` selects one of 12 regions. No event is late, and sites acknowledge continuously.
+
+| `--computation` | the leader | a site |
+|---|---|---|
+| `modelled` (default) | Each frame takes `--entry-nanos` for each of its site's entries, or half as much for a plan, and `--byte-nanos` for each byte. A run depends on its seed and the JDK's release alone | A read of a cut takes up to 100 ms |
+| `measured` | Each call takes its real time, without garbage collections. Use an idle core | The same |
+| `none` | No time | No time |
+
+The leader has one core, and its messages and timers wait while it computes. A commit takes 10 to 25 ms. A leader's first second of
+modelled work, and a site's reads in the 5 s after its first event, take up to `--cold-factor` times as long. The defaults reproduce release 0.4.0
+on 400 real sites. Successive seeds spread an event over the phases of the tick.
+
+## Columns
+
+Costs are per site and second, in both directions. A frame costs 45 more bytes as a datagram. On TLS it costs its length prefix, a
+packet header, 22 bytes a record, 52 bytes for each segment of up to 1,448, and a 52-byte ACK for every two segments. ACKs are never
+piggybacked and frames are never coalesced. Lost sites count in neither costs nor delays.
+
+| column | meaning |
+|---|---|
+| `IP B/s`, `socket B/s` | With and without the IP, UDP and TCP headers |
+| `up B/s`, `down B/s` | The frames alone |
+| `delay s` | The longest time from an event's acknowledgement to the commit of the first main answer that counts it. An interval has the events that were acknowledged in it |
+| `current s`, `prefix s` | The same for the current view, unless that shows only a prefix, and for the proved prefix |
+| `first proof s` | From a ranking's creation to the first answer with events of all its sites |
+| `leader cores` | The real time in the leader's protocol class, over the simulated time |
+
+The encoders mark their bits through `WireAccounting`. Unmarked bits count as frame headers.
+
+| cause | bytes of |
+|---|---|
+| Coverage | The watermark, totals and window of each report |
+| Exact count | Counts that are due in every tick, or that a round asks for |
+| Repair | Counts that broke their rule, with their indexes |
+| Expiry | Both kinds of count, in a report in which a pane expired. Compare the bits of each with those of an exact count |
+| Entry change | Evictions, dormant keys, and the counts of new entries |
+| Key name up, down | Keys in reports and in plans |
+| Plan | Limits and rules |
+| Packet headers | What the frames need on a link without loss |
+| Retransmission and upkeep | All else: repeated packets, acknowledgements, heartbeats, handshakes, idle links to followers. The table of packets lists them, with those of lost sites |
+
+A round is for a `border` that is too high, an `unwatched key`, the `slack` of a watched key, or a `late site` that lacks rules which
+the leader has already chosen.
