@@ -94,7 +94,7 @@ sum of the sites' largest counts exceeds the largest sum.
 
 ## The method of a soak in release 0.5
 
-`benchmarks/soak FORM` starts a cluster, runs this load on it, and prints 24 rows of delay, CPU, memory, disk, lookups and WAN bytes. Each run starts
+`benchmarks/soak FORM` starts a cluster, runs `edgetopk load` on it, and prints 24 rows of delay, CPU, memory, disk, lookups and WAN bytes. Each run starts
 with 25 s at 400 events/s. With several sites, one is killed after 15 rows. `--minutes` shortens a form, `--segment-rate` ages live video faster, and `--launcher` runs another version.
 
 It ends at the first violation with exit code 1. The code is also 1 if it misses a target outside the kill's row (`SoakTargets`):

@@ -73,7 +73,7 @@ Beside Raft's own calls, replicas exchange JSON over gRPC on the same port. Unkn
 | `Submit`, `SetMembers` | Forward a command to the leader |
 | `Call` | Forwards a count query to the leader, asks a follower whether it can relay, and copies history |
 
-## Timing
+### Timing
 
 `--election-timeout` is T, 300 ms by default. Keep the replicas within a few milliseconds of each other, or raise it.
 

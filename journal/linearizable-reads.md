@@ -52,7 +52,7 @@ which is computed once for each version.
 
 ## Rules in release 0.5
 
-In a group of three, steps 1 and 2 are one round trip. All requests that wait at the same moment share the next round, and
+In a group of three, learning the leader's index and confirming its term take one round trip. All requests that wait at the same moment share the next round, and
 none joins a round that began before it arrived. No clock or lease is trusted for the order of versions.
 
 If a site's stale flag is due by the leader's clock, or the membership is changing, the replica commits a barrier entry

@@ -42,9 +42,9 @@ finds all three. The eighth removed a directory sync that opening the copy also 
 
 ## Rules in release 0.5
 
-4. **Full copy.** Both ends verify every block's checksum, and a sender with a damaged one exits. The receiver stores the
-   files beside its own, opens them, checks that they contain its log, and then switches atomically. A site whose rebuild has
-   failed tries the other mirror first.
+In a full copy both ends verify every block's checksum, and a sender with a damaged one exits. The receiver stores the
+files beside its own, opens them, checks that they contain its log, and then switches atomically. A site whose rebuild has
+failed tries the other mirror first.
 
 A mirror whose next table outgrows what its site allows during a spill waits for that spill, which keeps it within the site's memory limit.
 A mirror refuses a site with a later format version, which retries.

@@ -74,7 +74,7 @@ Give a new definition a new name during a run: for a moment, its answers would b
 | P4 | A read that omits an event acknowledged over 2 s before the read began, with no stale flag on the site; a dropped or excluded site; `live` with a stale site; a window that is too short, or over a step and 2 s too long. With `--max-delay`, any event that takes longer to appear. |
 | P5 | Messages at or above 1% of events. Checked for `zipf` and `regional`, from 1,000 events/s a site. |
 
-## The report
+### The report
 
 A row for each `--report-interval` is followed by a summary that leaves out `--warmup`. `--output json` gives the same
 figures.

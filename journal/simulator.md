@@ -169,5 +169,5 @@ shows the last.
 | The current view changes its scope | 60 ms more, for the commit |
 | A stopped site cannot be merged, and is still in the sum | The deadlines apply to the ranking over reachable sites |
 
-With `--faults` aimed at clock steps and crashes, 3 in 500 fail without a broken promise: a site still waits for that heartbeat after a recovery at a
+With `--faults` aimed at clock steps and crashes, 3 in 500 fail without a broken promise: a site still waits for the leader's heartbeat after a recovery at a
 low limit, or the operator has yet to repeat a merge that was refused for a window that started ahead.

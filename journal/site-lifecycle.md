@@ -57,7 +57,7 @@ confirmation to continue without a mirror. Other running sites are not affected.
 
 ## Rules in release 0.5
 
-`reset`, `retire` and a merge apply in every other state too. Answers show the states named `RETIRED` and `MERGED` as `retired`, those named
+`reset`, `retire` and a merge apply in every state. Answers show the states named `RETIRED` and `MERGED` as `retired`, those named
 `LOG_LOST` as `log_lost`, and the rest as `active`.
 
 | invariant | consequence |
@@ -76,7 +76,7 @@ confirmation to continue without a mirror. Other running sites are not affected.
 - So the receiver can change whenever no certificate lists the log, whether or not the first one has the counts.
 - A log that no site has goes to the site that its directory names, if that is retired without a log, and otherwise to a new site `log-LOG_ID`.
 
-The entries can take 1 MiB, at about 60 bytes each and 10 for each ranking of a merge.
+The catalog's entries of sites can take 1 MiB, at about 60 bytes each and 10 for each ranking of a merge.
 
 A site that the cluster has not heard from starts its next generation at the era's lowest, which is above all earlier ones.
 

@@ -76,16 +76,16 @@ One survivor was the missing directory sync at start, which needs a kill and the
 
 ## Rules in release 0.5
 
-2. **Sync.** All batches of the group are one log frame. New keys beyond 2 MiB precede it in frames of their own, and all
-   of these are one new segment, which gets its name when it is synced. A second sync saves the commit mark. With mirrors,
-   one of them must do both too.
+All batches of the group are one log frame. New keys beyond 2 MiB precede it in frames of their own, and all
+of these are one new segment, which gets its name when it is synced. A second sync saves the commit mark. With mirrors,
+one of them must do both too.
 
 | State | In memory | On disk, once evicted |
 |---|---|---|
 | Producer | The last sequence, and the positions, time and body fingerprint of the last 32 batches | The last batch |
 | Source | The ranges of counted offsets, in pages of 4,096. Adjacent ranges are one | The same |
 
-They take 8 MiB of heap. Beyond that the least recently active move to runs, so a retry is recognised however late it
+These states take 8 MiB of heap. Beyond that the least recently active move to runs, so a retry is recognised however late it
 comes. Each producer id ever used keeps about 40 bytes plus its length on disk, and each gap in a source about 10.
 
 A site loads the latest snapshot, opens the widest runs that cover its spills, replays the log and appends an

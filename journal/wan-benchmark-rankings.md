@@ -164,7 +164,7 @@ The leader has one core, and its messages and timers wait while it computes. A c
 modelled work, and a site's reads in the 5 s after its first event, take up to `--cold-factor` times as long. The defaults reproduce release 0.4.0
 on 400 real sites. Successive seeds spread an event over the phases of the tick.
 
-## Columns
+### Columns
 
 Costs are per site and second, in both directions. A frame costs 45 more bytes as a datagram. On TLS it costs its length prefix, a
 packet header, 22 bytes a record, 52 bytes for each segment of up to 1,448, and a 52-byte ACK for every two segments. ACKs are never

@@ -72,7 +72,7 @@ to second.
 An event depends only on the workload options, k, the number of sites, the site's rank by ID and the event's position.
 It is the same on every machine. Regional factors and drift apply to the 15,360 most popular keys.
 
-## Records and rankings
+### Records and rankings
 
 With `--records`, an event is a line of the combined log format. It has one of 2 million clients, a status (0.5% are 5xx), a size
 (log-normal for each object, and a tenth partial) and the time of its batch.
