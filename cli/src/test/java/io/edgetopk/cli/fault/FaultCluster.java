@@ -16,6 +16,7 @@ import io.edgetopk.client.api.CoordinatorStatus;
 import io.edgetopk.files.SharedMemoryRecord;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,9 @@ final class FaultCluster implements AutoCloseable {
             .retryTimeout(Duration.ZERO)
             .requestTimeout(Duration.ofSeconds(30))
             .build();
+
+    /** Enough for the stack trace of a failure and that of the exit. */
+    private static final int LOG_TAIL_LINE_COUNT = 60;
 
     private final Path directory;
     private final ProxyNetwork network;
@@ -205,7 +209,7 @@ final class FaultCluster implements AutoCloseable {
         assertThat(nodes.values().stream()
                         .filter(node -> !node.process().isAlive()
                                 && !killedIds.contains(node.spec().id()))
-                        .map(NodeProcess::describeExit))
+                        .map(node -> node.describeExit() + "\n" + readLogTail(node.spec())))
                 .as("nodes that exited by themselves")
                 .isEmpty();
     }
@@ -215,6 +219,18 @@ final class FaultCluster implements AutoCloseable {
         nodes.values().forEach(node -> node.process().destroyForcibly());
         cluster.close();
         network.close();
+    }
+
+    private static String readLogTail(NodeSpec spec) {
+        try {
+            String log = new String(Files.readAllBytes(spec.logFile()), StandardCharsets.UTF_8);
+            List<String> lines = log.lines()
+                    .filter(line -> !line.startsWith("\tat java.base/"))
+                    .toList();
+            return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
+        } catch (IOException e) {
+            return "unreadable log: " + e;
+        }
     }
 
     private boolean isLeader(String id) {

@@ -2,12 +2,15 @@ package io.edgetopk.coordinator.replication;
 
 import io.edgetopk.coordinator.replication.patch.LogSegments;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.util.List;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,17 +56,33 @@ final class LogRetention {
     /** Returns -1 if every segment is retained. */
     private long findLastPurgedIndex(SnapshotInfo snapshot) throws IOException {
         long remainingBytes = Files.size(snapshot.getFiles().get(0).getPath());
-        List<LogSegmentPath> paths = LogSegmentPath.getLogSegmentPaths(division.getRaftStorage());
-        for (int index = paths.size() - 1; index >= 0; index--) {
-            Matcher name = CLOSED_SEGMENT.matcher(
-                    paths.get(index).getPath().getFileName().toString());
-            if (name.matches() && Long.parseLong(name.group(1)) <= snapshot.getIndex()) {
-                remainingBytes -= Files.size(paths.get(index).getPath());
-                if (remainingBytes < 0) {
-                    return Long.parseLong(name.group(1));
-                }
+        for (Map.Entry<Long, Path> segment : listClosedSegments()
+                .headMap(snapshot.getIndex(), true)
+                .descendingMap()
+                .entrySet()) {
+            remainingBytes -= Files.size(segment.getValue());
+            if (remainingBytes < 0) {
+                return segment.getKey();
             }
         }
         return -1;
+    }
+
+    /**
+     * Returns the files by their last index. Ratis's {@code LogSegmentPath} must not list an open log: it deletes an empty open
+     * segment, which the log's thread may have just created.
+     */
+    private NavigableMap<Long, Path> listClosedSegments() throws IOException {
+        var paths = new TreeMap<Long, Path>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(
+                division.getRaftStorage().getStorageDir().getCurrentDir().toPath())) {
+            for (Path file : files) {
+                Matcher name = CLOSED_SEGMENT.matcher(file.getFileName().toString());
+                if (name.matches()) {
+                    paths.put(Long.parseLong(name.group(1)), file);
+                }
+            }
+        }
+        return paths;
     }
 }

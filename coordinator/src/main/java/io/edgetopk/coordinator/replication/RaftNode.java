@@ -146,6 +146,13 @@ final class RaftNode implements Closeable {
         return division.getInfo().isAlive();
     }
 
+    /** Returns why the server is no longer alive. Ratis logs the exception that closes it, and passes it to no callback. */
+    String describeStop() {
+        return division.getRaftConf().getPeer(server.getId()) == null
+                ? "it was removed from the group"
+                : "the Raft server has failed, and has logged the cause above as an ERROR";
+    }
+
     Leadership getLeadership() {
         DivisionInfo info = division.getInfo();
         while (true) {

@@ -121,8 +121,13 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
-        storage.syncInstalled();
-        storage.readLatest().ifPresent(this::restoreSnapshot);
+        try {
+            storage.syncInstalled();
+            storage.readLatest().ifPresent(this::restoreSnapshot);
+        } catch (IOException | RuntimeException | Error e) {
+            delegate.handleFatalError(new IOException("cannot load the leader's snapshot", e));
+            throw e;
+        }
         isPaused = false;
     }
 

@@ -80,7 +80,7 @@ final class RoleMonitor {
     /** Call it on one thread. Blocks. */
     void pollRole() {
         if (!node.isAlive()) {
-            throw new IllegalStateException("the Raft server has stopped: it was removed from the group, or failed");
+            throw new IllegalStateException(node.describeStop());
         }
         diskSpace.refresh();
         logSync.checkProgress(
