@@ -9,7 +9,7 @@ records was only in the group's metadata, which an operator's reset, an expiry o
 **Fix.** The shipper gives a new log that offset as soon as it opens the partition. If neither the log nor the group has one, and the cluster
 keeps a lost log, it warns: it cannot know whether that log had the topic.
 
-**Still open.** A batch that the lost log had reported, and whose acknowledgement the shipper never got, is sent again. A partition cannot warn of
-that, because the kept watermark also exceeds its last checkpoint whenever another partition or sender came later.
+**Still open.** A batch that the lost log had reported, and whose acknowledgement the shipper never got, is sent again,
+[with a warning](unacknowledged-batch-of-a-lost-log.md).
 
 **Test.** `ShipKafkaIT.idlePartitionsOfAResetSiteDoNotDependOnTheGroupsOffsets`.

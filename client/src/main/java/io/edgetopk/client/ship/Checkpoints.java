@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,9 +37,10 @@ final class Checkpoints {
      *
      * @param offsets has no entry for a stream without a retained checkpoint
      * @param isCovered false if checkpoints after the watermark may have been dropped
-     * @param isAfterLast whether the watermark is after the last checkpoint, and so can include an unacknowledged batch
+     * @param laterStreamIds the streams whose last checkpoint is at or after the watermark. It can include an
+     *     unacknowledged batch of any other.
      */
-    record Cut(Map<String, Long> offsets, boolean isCovered, boolean isAfterLast) {}
+    record Cut(Map<String, Long> offsets, boolean isCovered, Set<String> laterStreamIds) {}
 
     private final Path path;
     private final Path olderPath;
@@ -61,8 +64,8 @@ final class Checkpoints {
 
     Cut readCut(long cutWatermark) throws IOException {
         var offsets = new HashMap<String, Long>();
+        var laterStreamIds = new HashSet<String>();
         long firstWatermark = -1;
-        long lastWatermark = 0;
         for (Path file : List.of(olderPath, path)) {
             for (String line : Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.<String>of()) {
                 Matcher fields = LINE.matcher(line);
@@ -72,11 +75,14 @@ final class Checkpoints {
                     long before = offsets.getOrDefault(fields.group(2), Long.parseLong(fields.group(3)));
                     offsets.put(fields.group(2), watermark <= cutWatermark ? end : Math.min(before, end));
                     firstWatermark = firstWatermark < 0 ? watermark : firstWatermark;
-                    lastWatermark = Math.max(lastWatermark, watermark);
+                    if (watermark >= cutWatermark) {
+                        laterStreamIds.add(fields.group(2));
+                    } else {
+                        laterStreamIds.remove(fields.group(2));
+                    }
                 }
             }
         }
-        return new Cut(
-                offsets, !Files.exists(olderPath) || firstWatermark <= cutWatermark, cutWatermark > lastWatermark);
+        return new Cut(offsets, !Files.exists(olderPath) || firstWatermark <= cutWatermark, laterStreamIds);
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -59,14 +60,23 @@ final class KafkaCheckpoints {
     /**
      * Returns the checkpoints of the log that {@code site} has now, in which the partition is at {@code position}.
      *
-     * @param noticeListener is told if records of a lost log are not sent again
+     * @param endOffset returns the partition's end in Kafka. It is called only after a lost log.
+     * @param noticeListener is told if records of a lost log are not sent again, or can count twice
      */
     KafkaCheckpoints continueAt(
-            StreamPositions site, StreamPositions.Position position, Consumer<String> noticeListener) {
+            StreamPositions site,
+            StreamPositions.Position position,
+            LongSupplier endOffset,
+            Consumer<String> noticeListener) {
         KafkaCheckpoints next = this;
         if (!site.logId().equals(logId)) {
-            next = new KafkaCheckpoints(
-                    site.logId(), findKeptOffset(site.keptLogs().getOrDefault(logId, 0L), noticeListener));
+            long keptWatermark = site.keptLogs().getOrDefault(logId, 0L);
+            if (keptWatermark > checkpoints.getLast().watermark() && endOffset.getAsLong() > getResumeOffset()) {
+                noticeListener.accept("no acknowledgement of the site's earlier log is known from offset "
+                        + getResumeOffset()
+                        + " on. Those records are sent, and count twice if it had reported them");
+            }
+            next = new KafkaCheckpoints(site.logId(), findKeptOffset(keptWatermark, noticeListener));
             next.formatHash = formatHash;
         }
         next.checkpoints.removeIf(checkpoint -> checkpoint.offset() >= position.offset());

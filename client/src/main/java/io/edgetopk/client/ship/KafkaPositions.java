@@ -62,7 +62,12 @@ record KafkaPositions(SiteClient site, KafkaTopic topic, KafkaConsumer<?, ?> con
                             + ": the site was reset, and the group has no offset. Records that were shipped before the reset count again");
         }
         KafkaCheckpoints checkpoints = saved.orElseGet(() -> new KafkaCheckpoints(answer.logId(), position.offset()))
-                .continueAt(answer, position, notice -> settings.reportNotice(id + ": " + notice));
+                .continueAt(
+                        answer,
+                        position,
+                        () -> Objects.requireNonNull(
+                                consumer.endOffsets(List.of(id)).get(id)),
+                        notice -> settings.reportNotice(id + ": " + notice));
         String streamId = topic.getStreamId(id);
         if (position.offset() == 0) {
             try {

@@ -313,10 +313,10 @@ final class SiteSession {
             cuts.put(logId, cut);
             if (!cut.isCovered()) {
                 settings.reportNotice("the site's earlier log counts up to watermark " + watermark
-                        + ", which is before the oldest" + " checkpoint. Lines between the two are not sent again");
+                        + ", which is before the oldest checkpoint. Lines between the two are not sent again");
             }
         }
-        if (cut.isAfterLast() && old.sentOffset > old.getOffset()) {
+        if (!cut.laterStreamIds().contains(old.streamId) && old.sentOffset > old.getOffset()) {
             settings.reportNotice(generation.file.path() + ": the site's earlier log never acknowledged the bytes "
                     + old.getOffset() + " to " + old.sentOffset
                     + ". They are sent again, and count twice if it had reported them");

@@ -14,10 +14,11 @@ class KafkaCheckpointsTest {
     private static final long FLOOR = 500;
 
     private final List<String> notices = new ArrayList<>();
+    private long endOffset = 5000;
 
     /** Acknowledgement n has watermark 100 n and offset FLOOR + 10 n. */
     @ParameterizedTest
-    @CsvSource({"3,0,500", "3,99,500", "3,100,510", "3,299,520", "3,9000,530", "100,0,500", "100,4100,910"})
+    @CsvSource({"3,0,500", "3,99,500", "3,100,510", "3,299,520", "3,300,530", "100,0,500", "100,4100,910"})
     void newLogResumesAfterTheRecordsThatTheClusterKeepsOfTheLostOne(
             int ackCount, long keptWatermark, long expectedOffset) {
         assertThat(continueAt(createCheckpoints(ackCount), "0b", keptWatermark, 0)
@@ -50,8 +51,17 @@ class KafkaCheckpointsTest {
 
     /** An open bug: the lost log has reported a batch with the offsets 530 to 539, whose acknowledgement never arrived. */
     @Test
-    void knownBugReportedBatchWithoutAcknowledgementIsSentAgainWithoutANotice() {
+    void knownBugReportedBatchWithoutAcknowledgementIsSentAgainWithANotice() {
+        endOffset = 540;
         assertThat(continueAt(createCheckpoints(3), "0b", 310, 0).getResumeOffset())
+                .isEqualTo(530);
+        assertThat(notices).singleElement().asString().contains("offset 530", "count twice if it had reported them");
+    }
+
+    @Test
+    void partitionWithoutLaterRecordsResumesAtItsEndWithoutANotice() {
+        endOffset = 530;
+        assertThat(continueAt(createCheckpoints(3), "0b", 9000, 0).getResumeOffset())
                 .isEqualTo(530);
         assertThat(notices).isEmpty();
     }
@@ -74,6 +84,6 @@ class KafkaCheckpointsTest {
         var site = new StreamPositions("s1", logId, "process", 0, Map.of("0a", keptWatermark), List.of());
         return KafkaCheckpoints.parse(committed.formatText())
                 .orElseThrow()
-                .continueAt(site, new StreamPositions.Position(siteOffset, siteOffset), notices::add);
+                .continueAt(site, new StreamPositions.Position(siteOffset, siteOffset), () -> endOffset, notices::add);
     }
 }

@@ -55,14 +55,18 @@ class SitePositionTest extends ShipTestBase {
     }
 
     /** Asserts the symptom of a known issue. */
-    @Test
-    void knownBugUnacknowledgedBatchOfALostLogCountsTwice() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void knownBugUnacknowledgedBatchOfALostLogCountsTwice(boolean isOtherFileAcknowledged) throws IOException {
         log.append(A);
         site.setFaults(() -> Fault.LOSE_ACK);
         assertThatThrownBy(follower::pollUntilIdle).hasStackTraceContaining("/v1/events");
         site.setFaults(() -> Fault.NONE);
+        if (isOtherFileAcknowledged) {
+            shipper.shipFile(Files.writeString(directory.resolve("other.log"), B), false);
+        }
         site.resetLog(0);
-        assertFollowed(A + A);
+        assertFollowed(A + A + (isOtherFileAcknowledged ? B : ""));
         assertThat(notices).singleElement().asString().contains("count twice if it had reported them");
     }
 
