@@ -26,9 +26,8 @@
     <module>coordinator</module>
     <module>workload</module>
     <module>simulator</module>
-    <module>benchmarks</module>
     <module>cli</module>
-    <module>loadtools</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>
@@ -118,11 +117,6 @@
       <dependency>
         <groupId>io.edgetopk</groupId>
         <artifactId>edgetopk-simulator</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.edgetopk</groupId>
-        <artifactId>edgetopk-benchmarks</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -7,7 +7,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>edgetopk-benchmarks</artifactId>
-  <description>Baselines, microbenchmarks and reports</description>
+  <description>Baselines, microbenchmarks, load tests and reports. Not part of the product</description>
 
   <dependencies>
     <dependency>
@@ -33,6 +33,12 @@
     <dependency>
       <groupId>io.edgetopk</groupId>
       <artifactId>edgetopk-site</artifactId>
+    </dependency>
+    <!-- Only the load tools use it. load/run puts its jar on the class path. -->
+    <dependency>
+      <groupId>io.edgetopk</groupId>
+      <artifactId>edgetopk-cli</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -10,11 +10,11 @@ work and the slowest of 400 links only show at full size.
 
 Release 0.4.0 (2d298932), one run of 230 s on 2027-01-10. 400 sites on 50 virtual machines of 8 cores (AMD EPYC), which also ran the feeders; three coordinators and
 the reader on 4 cores each. Round trips of 80 ms (s1 to s160), 180 ms (to s352) and 300 ms, 1% loss each way, an MTU of 1,500, and 2.05 Mbit/s for each machine's
-eight sites. `loadtools/multi-host` with `--workload cdn --rate 200000 --batch-interval 100ms --seed 9101`, on `default` and one hourly ranking.
+eight sites. `benchmarks/load/multi-host` with `--workload cdn --rate 200000 --batch-interval 100ms --seed 9101`, on `default` and one hourly ranking.
 The hour began at second 90 and was closed from 150; the leader was killed at 180, and started again at 200.
 All 2,749 versions matched a recount of the 18.4 billion events, of which 5.7% took over 2 s. A site sent and received 697 IP bytes/s.
 
-`loadtools/sample-threads` ran on every machine, and `loadtools/summarize-phases` made the figures. A site has *finished* a phase when both rankings count the event
+`benchmarks/load/sample-threads` ran on every machine, and `benchmarks/load/summarize-phases` made the figures. A site has *finished* a phase when both rankings count the event
 of that phase that waited longest. Its shares are measured over that wait, in samples of 0.5 s. They can overlap, since threads run side by side.
 
 | Phase | Limit, s | Half, s | 90%, s | Last, s | Long tail, s | Sites: computing | waiting for a core | on disk | sending | Leader: computing | waiting for a core | Waiting for |

@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchitectureTest {
     /** A module may depend on those after it. */
     private static final List<String> MODULES = List.of(
-            "cli",
             "benchmarks",
+            "cli",
             "simulator",
             "workload",
             "site",

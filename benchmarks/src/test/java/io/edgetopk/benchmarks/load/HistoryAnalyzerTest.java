@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;

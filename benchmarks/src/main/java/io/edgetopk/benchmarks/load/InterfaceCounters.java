@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import io.edgetopk.workload.history.HistoryEntry;
 import io.edgetopk.workload.load.RunClock;

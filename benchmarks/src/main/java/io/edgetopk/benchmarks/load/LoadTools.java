@@ -1,10 +1,10 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import io.edgetopk.cli.Main;
 import java.util.List;
 import picocli.CommandLine;
 
-/** The program that {@code loadtools/run} starts. It has the option syntax of {@code edgetopk}. */
+/** The program that {@code benchmarks/load/run} starts. It has the option syntax of {@code edgetopk}. */
 public final class LoadTools {
     private LoadTools() {}
 
@@ -15,7 +15,7 @@ public final class LoadTools {
     static CommandLine createCommandLine() {
         List<Class<?>> commands = List.of(FeedCommand.class, ReadCommand.class, CheckCommand.class, QueryCommand.class);
         CommandLine commandLine =
-                Main.createCommandLine(commands, System.getenv()).setCommandName("loadtools/run");
+                Main.createCommandLine(commands, System.getenv()).setCommandName("benchmarks/load/run");
         commandLine.getCommandSpec().usageMessage().description("Load tests on several machines, and read load.");
         return commandLine;
     }

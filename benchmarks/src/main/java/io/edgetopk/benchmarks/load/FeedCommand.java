@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import io.edgetopk.cli.load.CredentialOptions;
 import io.edgetopk.cli.load.OutputOptions;

@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import com.fasterxml.jackson.core.JsonParser;
 import io.edgetopk.client.api.Json;

@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import io.edgetopk.benchmarks.readload.ReadLoad;
 import io.edgetopk.benchmarks.readload.ReadLoadReport;

@@ -1,4 +1,4 @@
-package io.edgetopk.loadtools;
+package io.edgetopk.benchmarks.load;
 
 import io.edgetopk.workload.history.RunDescription;
 import org.jspecify.annotations.Nullable;
