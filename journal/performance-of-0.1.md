@@ -10,7 +10,7 @@ baselines. Figures are per site, in both directions, at the IP layer. Every answ
 tuning used these seeds. Only `leader cores` depends on the machine, a shared 32-core AMD EPYC VM under other load.
 
 ```sh
-benchmarks/wan core --seed 9001,9002,9003 --baselines --chart docs/wan-cost.svg
+benchmarks/wan core --seed 9001,9002,9003 --baselines --chart wan-cost.svg
 benchmarks/wan links full-scale lost shapes flat large --seed 9001
 ```
 

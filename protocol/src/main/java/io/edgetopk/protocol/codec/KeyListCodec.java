@@ -102,25 +102,6 @@ public final class KeyListCodec {
         return keys;
     }
 
-    /** Writes a list that depends on no earlier one. The locators among {@code knownKeys} are ignored. */
-    public static void writeKeys(BitWriter writer, List<Key> keys, List<Key> knownKeys) {
-        writer.writeUnsigned(keys.size());
-        if (!keys.isEmpty()) {
-            writer.writeBytes(encodeKeys(keys, removeLocators(knownKeys), new NameModel()));
-        }
-    }
-
-    public static List<Key> readKeys(BitReader reader, List<Key> knownKeys) {
-        int keyCount = reader.readInt("key count");
-        return keyCount == 0
-                ? List.of()
-                : decodeKeys(reader.readBytes(), keyCount, removeLocators(knownKeys), new NameModel());
-    }
-
-    private static List<Key> removeLocators(List<Key> keys) {
-        return keys.stream().filter(key -> !key.isLocator()).toList();
-    }
-
     private void codeName() {
         source = knownKeys.isEmpty() && codedNames.isEmpty() ? NO_BYTES : getEarlierName(0);
         cursor = 0;

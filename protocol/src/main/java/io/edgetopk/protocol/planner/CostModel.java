@@ -11,7 +11,7 @@ final class CostModel {
 
     static final double ASSIGNMENT_BITS = 16;
 
-    /** For each byte of a URL path under DEFLATE. */
+    /** An estimate for each byte of a name that a site has not sent before. */
     static final double NAME_BITS_PER_BYTE = 4;
 
     /** A datagram takes 440 bits with its headers and retransmissions. The rest is a charge on the number of messages. */

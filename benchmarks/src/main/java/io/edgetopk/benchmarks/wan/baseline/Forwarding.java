@@ -3,6 +3,7 @@ package io.edgetopk.benchmarks.wan.baseline;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.KeyListCodec;
+import io.edgetopk.protocol.codec.NameModel;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,7 +25,10 @@ final class Forwarding {
                     .mapToObj(ranking.keys::getKey)
                     .toList();
             var compressed = new BitWriter();
-            KeyListCodec.writeKeys(compressed, sample, List.of());
+            compressed.writeUnsigned(sample.size());
+            if (!sample.isEmpty()) {
+                compressed.writeBytes(KeyListCodec.encodeKeys(sample, List.of(), new NameModel()));
+            }
             long bytesPerKey = compressed.getByteCount() / Math.max(1, sample.size());
             Arrays.setAll(
                     byteCounts, site -> Math.max(byteCounts[site], bytesPerKey * ranking.getAddedEventCount(site)));
