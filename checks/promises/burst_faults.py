@@ -4,8 +4,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from api import get_json
-from cluster import Node, wait_until
+from cluster import Node, wait_for_json, wait_until
 from faults import Faults, FaultTable
 from history import Finding, Json, WanSample
 from rate_rules import MIN_WINDOW_SECONDS, compute_leader_budget
@@ -85,7 +84,7 @@ class BurstFaults(Faults):
     def sample_wan_counters(self) -> None:
         for site in self.cluster.sites:
             start_time = time.monotonic()
-            wan = get_json(site.url, "/v1/status")["wan"]
+            wan = wait_for_json(site.url, "/v1/status")["wan"]
             sample = WanSample(start_time, time.monotonic(), wan["bytes_sent"], wan["bytes_received"])
             self.history.wan_samples.setdefault(site.id, []).append(sample)
 
@@ -140,15 +139,13 @@ class StateLimitFaults(BurstFaults):
     def observe_state_limit(self, cause: str, duration: float = 10.0) -> int:
         """Waits for a version with every site at its limit, and returns it. No site may then become unreachable."""
 
-        def is_every_site_full() -> bool:
-            answer = self.cluster.get_answer()
+        def is_every_site_full(answer: Json) -> bool:
             is_full = answer.get("blocked_reason") == "state_limit" and answer["blocked_by"] == self.history.sites
             return is_full and all(site["reachable"] for site in answer["sites"])
 
         self.wait_for_acknowledgements()
         self.cluster.wait_until_ready()
-        wait_until(is_every_site_full, f"state_limit after {cause}")
-        version: int = self.cluster.get_answer()["version"]
+        version: int = self.cluster.wait_for_answer(is_every_site_full, f"state_limit after {cause}")["version"]
         time.sleep(duration)
         for answer in self.list_answers(version):
             if unreachable := [site["id"] for site in answer["sites"] if not site["reachable"]]:

@@ -6,9 +6,8 @@ from functools import partial
 from pathlib import Path
 
 from api import get_json
-from cluster import Node, wait_until
+from cluster import Node, wait_for_json, wait_until
 from faults import FaultTable
-from history import Json
 from ranking_faults import RankingFaults
 from rankings import DEFINITIONS
 
@@ -57,7 +56,7 @@ class ClockFaults(RankingFaults):
 
     def step_clock(self, target: str, offset: str, kills_leader: bool) -> None:
         path = create_history_path()
-        stored_answer = self.wait_for_answer(self.cluster.find_leader(), path)
+        stored_answer = wait_for_json(self.cluster.find_leader().url, path)
         [node] = self.select_nodes(target)
         self.set_clock_offset(node, offset)
         wait_until(
@@ -71,12 +70,7 @@ class ClockFaults(RankingFaults):
         for name in self.definitions:
             wait_until(lambda: self.get_ranking(name).get("status") == "live", f"{name} to be live after the correction")
         for replica in self.cluster.coordinators:
-            if (answer := self.wait_for_answer(replica, path)) != stored_answer:
+            if (answer := wait_for_json(replica.url, path)) != stored_answer:
                 self.report_violation(
                     "history", f"{replica.id} serves version {answer['version']} in place of {stored_answer['version']}"
                 )
-
-    def wait_for_answer(self, node: Node, path: str) -> Json:
-        answer: Json = {}
-        wait_until(lambda: answer.update(get_json(node.url, path)) or answer, f"{path} at {node.id}")
-        return answer

@@ -9,20 +9,29 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 from api import call_node, get_json
 from history import Interval
 from history import Json
 
 LAUNCHER = Path(__file__).resolve().parents[2] / "bin" / "edgetopk"
+Result = TypeVar("Result")
 
 
-def wait_until(condition: Callable[[], object], description: str, timeout: float = 45.0) -> None:
+def wait_until(condition: Callable[[], Result], description: str, timeout: float = 45.0) -> Result:
+    """Returns the first true result of `condition`."""
     deadline = time.monotonic() + timeout
-    while not condition():
+    while not (result := condition()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout of {timeout} s while waiting for {description}")
         time.sleep(0.1)
+    return result
+
+
+def wait_for_json(url: str, path: str) -> Json:
+    """Repeats a GET until it gets 200. A node that is starting, or that takes part in an election, gives none."""
+    return wait_until(lambda: get_json(url, path), f"{path} of {url}")
 
 
 @dataclass
@@ -125,6 +134,10 @@ class Cluster:
     def get_answer(self) -> Json:
         answers = (get_json(node.url, "/v1/topk") for node in self.get_responsive_coordinators())
         return next((answer for answer in answers if answer), {})
+
+    def wait_for_answer(self, condition: Callable[[Json], bool] = bool, description: str = "an answer") -> Json:
+        """Returns the answer that met `condition`, because a second read can get 503."""
+        return wait_until(lambda: answer if (answer := self.get_answer()) and condition(answer) else {}, description)
 
     def get_site_entry(self, site: Node) -> Json:
         return next((entry for entry in self.get_answer().get("sites", []) if entry["id"] == site.id), {})

@@ -11,9 +11,9 @@ from functools import partial
 from pathlib import Path
 from random import Random
 
-from api import call_node, get_json
+from api import call_node
 from clients import Clients, Producer
-from cluster import Cluster, Node, wait_until
+from cluster import Cluster, Node, wait_for_json, wait_until
 from history import Batch, Finding, History, Interval, Rule
 from streams import StreamReader
 
@@ -160,7 +160,7 @@ class Faults:
         new_leader.resume_process()
 
     def rebuild_coordinators(self, run_during_outage: Callable[[], object] = lambda: None) -> None:
-        cluster_id = get_json(self.cluster.sites[0].url, "/v1/status")["cluster_id"]
+        cluster_id = wait_for_json(self.cluster.sites[0].url, "/v1/status")["cluster_id"]
         self.cluster.kill_nodes(self.cluster.coordinators)
         run_during_outage()
         for node in self.cluster.coordinators:
@@ -189,7 +189,7 @@ class Faults:
         self.cluster.run_admin_command(f"sites/{site.id}/reset?discard=true")
         self.cluster.start_nodes(stopped_nodes)
         self.wait_for_state(site, "active")
-        generation = self.cluster.get_site_entry(site)["generation"]
+        generation = wait_until(lambda: self.cluster.get_site_entry(site), f"the entry of {site.id}")["generation"]
         if generation <= producers[0].generation:
             self.report_violation("generation", f"{site.id} got generation {generation} after {producers[0].generation}")
         self.history.reset_times[site.id, generation] = reset_time
@@ -235,7 +235,7 @@ class Faults:
             )
             threads.append((reader, self.clients.threads[-1]))
         time.sleep(STALL_SECONDS)
-        version = self.cluster.get_answer()["version"]
+        version = self.cluster.wait_for_answer()["version"]
         time.sleep(2.0)
         for reader, thread in threads:
             if not thread.is_alive() or reader.last_event_id < version:
@@ -291,7 +291,7 @@ class Faults:
 
     def record_retained_log(self, site: Node, generation: int, probes: list[Batch], backup_watermark: int) -> None:
         """A reset keeps what the log holds: the backup's `backup_watermark` events, and `probes`."""
-        watermark = get_json(site.url, "/v1/status")["watermark"] - len(probes)
+        watermark = wait_for_json(site.url, "/v1/status")["watermark"] - len(probes)
         if watermark != backup_watermark:
             evidence = f"{site.id} recovered {watermark} events from a backup of {backup_watermark}"
             self.report_violation("positions", evidence)
@@ -310,7 +310,7 @@ class Faults:
             producer.set_enabled(True)
 
     def wait_for_report(self, site: Node) -> None:
-        watermark = get_json(site.url, "/v1/status")["watermark"]
+        watermark = wait_for_json(site.url, "/v1/status")["watermark"]
         wait_until(lambda: self.cluster.get_site_entry(site).get("watermark", 0) >= watermark, f"a report of {site.id}")
 
     def swap_site_directory(self, site: Node, producers: list[Producer], source: Path | None) -> Path:

@@ -7,7 +7,7 @@ from functools import partial
 from urllib.parse import urlsplit
 
 from api import call_node, get_json
-from cluster import Node, wait_until
+from cluster import Node, wait_for_json, wait_until
 from faults import Faults, FaultTable, drain_producers
 from history import Batch
 from site_logs import get_watermark
@@ -43,7 +43,7 @@ class MirrorFaults(Faults):
         """Kills `mirrors`, and returns the watermark at which `site` stops."""
         self.cluster.kill_nodes(mirrors)
         wait_until(lambda: call_node(site.url, "/readyz")[0] == 503, f"{site.id} to refuse events")
-        return int(get_json(site.url, "/v1/status")["watermark"])
+        return int(wait_for_json(site.url, "/v1/status")["watermark"])
 
     def check_unverified(self, site: Node, watermark: int, mirror_count: int) -> None:
         """Requires that `mirror_count` mirrors stay `unverified`, and that `site` saves nothing above `watermark`."""
@@ -53,7 +53,7 @@ class MirrorFaults(Faults):
 
         wait_until(lambda: count_unverified() == mirror_count, f"{mirror_count} unverified mirrors of {site.id}")
         time.sleep(REFUSAL_SECONDS)
-        current_watermark = max(get_json(site.url, "/v1/status")["watermark"], self.get_acknowledged_watermark(site))
+        current_watermark = max(wait_for_json(site.url, "/v1/status")["watermark"], self.get_acknowledged_watermark(site))
         if count_unverified() != mirror_count or current_watermark != watermark:
             evidence = f"{site.id} went from watermark {watermark} to {current_watermark}"
             self.report_violation("unverified", f"{evidence} with {get_json(site.url, '/v1/mirrors')}")

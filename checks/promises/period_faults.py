@@ -99,7 +99,7 @@ class PeriodFaults(RankingFaults):
             shipper = subprocess.Popen([*command, "--follow"], stdout=log, stderr=log)
             try:
                 wait_until(
-                    lambda: [s["lagging"] for s in get_json(site.url, "/v1/senders")["senders"]] == [False],
+                    lambda: [s["lagging"] for s in get_json(site.url, "/v1/senders").get("senders", [])] == [False],
                     "the shipper's report",
                 )
                 time.sleep(FRESHNESS_SECONDS)

@@ -39,6 +39,7 @@ STATUS: Json = {
 def mock_network_and_clock() -> Iterator[None]:
     versions = itertools.count()
     mocks = {"call_node": lambda *_: (200, b"{}"), "get_json": lambda *_: STATUS | {"version": next(versions)}}
+    mocks["wait_for_json"] = mocks["get_json"]
     with contextlib.ExitStack() as stack:
         for module in [module for name, module in sys.modules.items() if name.endswith(("faults", "scenarios"))]:
             for name in mocks.keys() & vars(module).keys():
@@ -56,6 +57,7 @@ def create_mock_faults(fault_type: type[Faults]) -> Faults:
     cluster = MagicMock(sites=[site], mirrors=[MagicMock(id="s1.m1")], coordinators=[MagicMock(id="c1")])
     cluster.get_site_entry.return_value = {"state": "active", "watermark": 1, "generation": 1}
     cluster.get_answer.return_value = {"version": 1, "blocked_reason": "state_limit", "blocked_by": ["s1"], "sites": []}
+    cluster.wait_for_answer.return_value = cluster.get_answer.return_value
     history = History(1, ["s1"], False, 1, [batch], intervals=[Interval("fault", 0.0, 0.0)])
     return fault_type(cluster, MagicMock(producers=[producer]), history, Random(1))
 

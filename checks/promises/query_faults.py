@@ -9,7 +9,7 @@ from functools import partial
 from random import Random
 
 from api import call_node, get_json
-from cluster import Node, wait_until
+from cluster import Node, wait_for_json, wait_until
 from history import Interval, Json, Query, RankingLifetime, Read
 from link_faults import LinkFaults
 from period_faults import PeriodFaults
@@ -91,7 +91,7 @@ class QueryFaults(LinkFaults, PeriodFaults, MergeFaults):
     def finish_backfill(self, lifetime: RankingLifetime, may_have_gap: bool) -> None:
         """Waits until the backfill has ended and the answer has advanced, and then deletes the ranking."""
         self.cluster.wait_until_ready()
-        watermarks = {site.id: get_json(site.url, "/v1/status")["watermark"] for site in self.cluster.sites}
+        watermarks = {site.id: wait_for_json(site.url, "/v1/status")["watermark"] for site in self.cluster.sites}
 
         def is_finished() -> bool:
             listing = get_json(self.cluster.find_leader().url, "/v1/rankings").get("rankings", [])

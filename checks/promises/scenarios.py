@@ -11,7 +11,7 @@ from api import get_json
 from burst_faults import BurstFaults, LeaderRateFaults, StateLimitFaults
 from clients import Clients
 from clock_faults import ClockFaults
-from cluster import Cluster, wait_until
+from cluster import Cluster, wait_for_json
 from combined_period_faults import CombinedPeriodFaults
 from faults import Faults, drain_producers
 from flood_faults import FloodFaults
@@ -84,7 +84,7 @@ def record_healthy_interval(history: History, duration: float) -> None:
 
 def read_site_totals(cluster: Cluster) -> tuple[int, int]:
     """Returns the messages in both directions and the events, summed over the sites."""
-    statuses = [get_json(site.url, "/v1/status") for site in cluster.sites]
+    statuses = [wait_for_json(site.url, "/v1/status") for site in cluster.sites]
     message_count = sum(status["wan"]["messages_sent"] + status["wan"]["messages_received"] for status in statuses)
     return message_count, sum(status["watermark"] for status in statuses)
 
@@ -93,7 +93,7 @@ def measure_idle_message_rates(cluster: Cluster, history: History) -> dict[str, 
     """Returns the messages per second that each site sends during a healthy interval."""
 
     def count_messages() -> list[int]:
-        return [get_json(site.url, "/v1/status")["wan"]["messages_sent"] for site in cluster.sites]
+        return [wait_for_json(site.url, "/v1/status")["wan"]["messages_sent"] for site in cluster.sites]
 
     start_time, start_counts = time.monotonic(), count_messages()
     record_healthy_interval(history, 7.0)
@@ -123,8 +123,7 @@ def run_phases(scenario: Scenario, cluster: Cluster, clients: Clients, history: 
     record_healthy_interval(history, 2.0)
     if scenario.is_stable:
         history.idle_message_rates = measure_idle_message_rates(cluster, history)
-    wait_until(lambda: cluster.get_answer().get("status") == "live", "a live answer at rest")
-    history.final_answer = cluster.get_answer()
+    history.final_answer = cluster.wait_for_answer(lambda answer: answer["status"] == "live", "a live answer at rest")
 
 
 def run_scenario(scenario: Scenario, directory: Path, base_port: int, seed: int, duration: float) -> History:

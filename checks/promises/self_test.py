@@ -65,7 +65,8 @@ def find_missed_errors(history: History) -> list[str]:
     missed: list[str] = []
     for errors, check, subject in ERROR_GROUPS:
         if subject in subjects:
-            end_time = float("inf") if subject == "period" else history.intervals[1].end_time
+            # On a busy machine, the first final answer or result of a query can follow the first fault.
+            end_time = float("inf") if check in (check_periods, check_queries) else history.intervals[1].end_time
             baseline = count_findings(copy_prefix(history, end_time), check)
             for plant_error, rule in errors:
                 plant_error(altered := copy_prefix(history, end_time))
