@@ -195,6 +195,19 @@ class PlannerTest {
     }
 
     @Test
+    void surpriseAmongRoundedCountsTakesOneRound() {
+        runTicks(20, Map.of("a", 9000, "b", 6000, "c", 3000));
+        assertThat(getTarget("c").guard()).isGreaterThan(SlackLevel.EXACT);
+        roundCount = 0;
+        sites.forEach(site -> site.planCount = 0);
+        sites.get(0).counts.put(Key.of("new"), verify().getKthEstimate() - 5000);
+        runTicks(1, Map.of());
+        assertThat(roundCount).isOne();
+        assertThat(getTarget("new").guard()).isEqualTo(SlackLevel.EXACT);
+        assertThat(sites).extracting(site -> site.planCount).containsExactly(0, 1, 1);
+    }
+
+    @Test
     void segmentsThatAllSitesTrackNeedNoRound() {
         for (int tick = 0; tick < 100; tick++) {
             roundCount = tick == 20 ? 0 : roundCount;

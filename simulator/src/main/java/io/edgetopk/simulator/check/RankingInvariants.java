@@ -34,6 +34,9 @@ import java.util.stream.IntStream;
 
 /** Checks the answers and certificates of one ranking, from its creation until its deletion. */
 public final class RankingInvariants {
+    /** A site allows for a clock error of 2 s in the time of a creation, and knows the times of its batches to within 1 s. */
+    private static final long BACKFILL_TOLERANCE_MS = 3000;
+
     private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
     private final int id;
@@ -180,7 +183,7 @@ public final class RankingInvariants {
         hasAnswer = answer != null;
         Optional<Answer> previous = mainSeries.getLatest();
         if (answer != null && mainSeries.checkNext(answer)) {
-            previous.ifPresent(older -> checkSameBranches(older, answer));
+            previous.ifPresent(older -> checkSameBranches(older, answer, ranking.createdAtMs()));
             checkLostLogs(answer);
             checkLossFlags(answer);
         }
@@ -419,7 +422,7 @@ public final class RankingInvariants {
     }
 
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
-    private void checkSameBranches(Answer older, Answer answer) {
+    private void checkSameBranches(Answer older, Answer answer, long createdAtMs) {
         for (Answer.Site before : older.sites()) {
             boolean hasCounts = before.watermark() >= before.first()
                     && !getExpectedLog(before.id()).hasReplacedDisk();
@@ -435,7 +438,8 @@ public final class RankingInvariants {
             ExpectedLog expectedLog = getExpectedLog(before.id());
             boolean isBackfilled = expectedLog.hasRetainedRecords()
                     && (after.first() < before.first()
-                            || (expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after)));
+                            ? needsBackfill(before, createdAtMs)
+                            : expectedLog.hasReplacedDisk() && !dropsUnflaggedEvent(before, after));
             boolean isFirstChanged =
                     before.watermark() >= before.first() && after.first() != before.first() && !isBackfilled;
             if (after.generation() == before.generation()
@@ -450,6 +454,12 @@ public final class RankingInvariants {
                         "P3: version=" + answer.version() + " has " + after + ", which lacks events of " + before);
             }
         }
+    }
+
+    /** Returns whether a batch before the positions of {@code site} can be in the backfill's interval, or follow the creation. */
+    private boolean needsBackfill(Answer.Site site, long createdAtMs) {
+        long priorTimeMs = getExpectedLog(site.id()).getMaxBatchTimeMsBefore(site.first(), site.watermark());
+        return priorTimeMs + BACKFILL_TOLERANCE_MS >= definition.computeBackfillStartMs(createdAtMs);
     }
 
     /** Returns true if {@code after} neither counts nor flags an event since the creation that {@code before} has counted. */

@@ -52,7 +52,10 @@ final class QueryPhases {
     private static final long QUERY_TIMEOUT_US = 12 * SECOND_US;
 
     /** For any progress. Each step has a background task of up to 2 s, and can wait for a spill, and a busy site needs hundreds. */
-    private static final long BACKFILL_TIMEOUT_US = 30 * SECOND_US;
+    private static final long BACKFILL_PROGRESS_TIMEOUT_US = 30 * SECOND_US;
+
+    /** For the whole backfill. Most take about 3 s, and that of a busy site with the smallest steps up to 50 s. */
+    private static final long BACKFILL_TIMEOUT_US = 120 * SECOND_US;
 
     private final SimulationContext context;
     private final QueryChecker checker;
@@ -181,12 +184,17 @@ final class QueryPhases {
                         Labels.NONE,
                         RankingDefinition.NO_TTL,
                         maxBackfillMs / 1000 * 1000)));
+        long deadlineUs = context.scheduler.getNowUs() + BACKFILL_TIMEOUT_US;
         while (!isFilled(name)) {
             long unfilledCount = countUnfilledPositions(name);
             liveness.waitUntil(
                     "a backfill that ends without a gap, or progresses",
-                    BACKFILL_TIMEOUT_US + liveness.getProgressTimeoutUs(),
+                    BACKFILL_PROGRESS_TIMEOUT_US + liveness.getProgressTimeoutUs(),
                     () -> isFilled(name) || countUnfilledPositions(name) < unfilledCount);
+            if (context.scheduler.getNowUs() > deadlineUs) {
+                throw new PromiseViolation("liveness: expected the end of a backfill within "
+                        + BACKFILL_TIMEOUT_US / SECOND_US + " s: " + listFreshSites(name));
+            }
         }
         context.submitToLeader(Commands.deleteRanking(name));
     }

@@ -58,12 +58,8 @@ final class KnownLateAnswersTest {
         int entryCount = TIED_SITE_COUNT * TIED_KEY_COUNT;
         assertThat(listReachableAnswersWhileSiteIsLost(2 * entryCount))
                 .allMatch(answer -> answer.status() != Answer.Status.BLOCKED);
-        // Which reason a blocked answer gives at one limit depends on the keys that happen to be dormant.
-        List<Answer> answers = new ArrayList<>();
-        for (int percent = 30; percent <= 50; percent += 5) {
-            answers.addAll(listReachableAnswersWhileSiteIsLost(entryCount * percent / 100));
-        }
-        assertThat(answers).anyMatch(answer -> answer.blockedReason() == Answer.BlockedReason.UNREACHABLE_SITES);
+        assertThat(listReachableAnswersWhileSiteIsLost(entryCount / 2))
+                .anyMatch(answer -> answer.blockedReason() == Answer.BlockedReason.UNREACHABLE_SITES);
     }
 
     /** The keys take turns across the sites, so nearly all are tied. Returns the answers from 5 to 20 s after the loss. */
