@@ -20,6 +20,12 @@ during a load, and the directory that 0.4 leaves. Two loops on overloaded cores 
 **Fix.** `LogRetention` lists the closed segments itself. The exit message now tells a removal from a failure, a snapshot that cannot be
 loaded is reported with its cause, and the fault tests print the end of the log of a node that exits.
 
+After the fix, the second loop had no exit in 1,865 rounds. It showed two rarer races, in which a transfer failed and was repeated:
+
+- The deletion of abandoned transfers can collide with a running one. A load's deletion would have closed the server, and now may fail.
+- Ratis writes `raft-meta.conf` through one temporary file, both for a snapshot's chunk and when it applies a membership. From the source,
+  the replica exits if the second write loses, and then needs a restart. That was not seen, and has no guard.
+
 **Cost.** None.
 
 **Test.** `LogRetentionTest`, which purges while an empty open segment exists.

@@ -128,11 +128,7 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         long latestMs = timesMs.values().stream().reduce(0L, Math::max);
         timesMs.forEach((transfer, timeMs) -> {
             if (timeMs < latestMs) {
-                try {
-                    FileUtils.deleteFully(transfer);
-                } catch (IOException e) {
-                    LOG.debug("Cannot delete {}, which an installation may have removed: {}", transfer, e.toString());
-                }
+                deleteTransfers(transfer);
             }
         });
         return measureTreeBytes(root);
@@ -152,7 +148,16 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     void syncInstalled() throws IOException {
         FileSync.syncPath(
                 Objects.requireNonNull(installationDirectory).getParentFile().toPath());
-        FileUtils.deleteFully(installationDirectory);
+        deleteTransfers(installationDirectory);
+    }
+
+    /** Another thread can add or remove chunks meanwhile. The next installation or start deletes what is left. */
+    private static void deleteTransfers(File directory) {
+        try {
+            FileUtils.deleteFully(directory);
+        } catch (IOException e) {
+            LOG.debug("Cannot delete {}, which a transfer may have changed: {}", directory, e.toString());
+        }
     }
 
     /** Writes each chunk as soon as it is encoded, so that the snapshot is never in memory as a whole. */
