@@ -27,6 +27,7 @@ import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -279,7 +280,15 @@ final class RaftNode implements Closeable {
 
     /** Returns whether this replica leads and {@code peerId} has answered an append within {@code maxAgeMs}. */
     boolean isReplicatingTo(String peerId, long maxAgeMs) {
-        return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        RoleInfoProto role;
+        try {
+            role = division.getInfo().getRoleInfoProto();
+        } catch (IllegalStateException e) {
+            // Ratis asserts without a lock that the leader's term is current. A stalled disk can hold that lock.
+            LOG.debug("The leadership ended while its followers were listed", e);
+            return false;
+        }
+        return role.getLeaderInfo().getFollowerInfoList().stream()
                 .anyMatch(follower -> follower.getId().getId().toStringUtf8().equals(peerId)
                         && follower.getLastRpcElapsedTimeMs() <= maxAgeMs);
     }

@@ -285,6 +285,11 @@ final class TestGroup implements AutoCloseable {
         return readField(readField(node.getDivision().getRaftLog(), "fileLogWorker"), "writeTasks");
     }
 
+    /** Returns the variable in which Ratis keeps the current term of {@code id}. */
+    AtomicLong getTermVariable(String id) throws ReflectiveOperationException {
+        return (AtomicLong) readField(readField(getNode(id).getDivision(), "state"), "currentTerm");
+    }
+
     RaftNode getNode(String id) throws ReflectiveOperationException {
         return (RaftNode) readField(getReplica(id), "node");
     }
