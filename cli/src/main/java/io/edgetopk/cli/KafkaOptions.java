@@ -46,7 +46,11 @@ final class KafkaOptions {
         }
         var properties = new Properties();
         if (configFile != null) {
-            properties.load(new StringReader(TextFiles.readText(configFile)));
+            try {
+                properties.load(new StringReader(TextFiles.readText(configFile)));
+            } catch (IllegalArgumentException e) {
+                throw new IOException(configFile + " has an invalid escape sequence; write each backslash twice", e);
+            }
         }
         Map<String, String> values = properties.stringPropertyNames().stream()
                 .collect(Collectors.toMap(name -> name, properties::getProperty));

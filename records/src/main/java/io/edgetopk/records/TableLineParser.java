@@ -26,11 +26,18 @@ final class TableLineParser implements LineParser {
         List<String> names = header.getCheckedNames();
         for (String name : requiredNames) {
             if (!names.contains(name)) {
-                throw new InvalidInputException("the header has no column '" + name + "'; its columns are " + names);
+                throw new InvalidInputException("the header has no column '" + name + "'; its columns are " + names
+                        + describeOtherSeparator(names));
             }
         }
         fieldIndexes = names.stream().mapToInt(record::findIndex).toArray();
         return true;
+    }
+
+    private static String describeOtherSeparator(List<String> names) {
+        return names.size() == 1 && names.get(0).chars().anyMatch(character -> ",\t;|".indexOf(character) >= 0)
+                ? ". Check the separator: format csv needs commas, and tsv needs tabs"
+                : "";
     }
 
     @Override

@@ -18,10 +18,10 @@ final class ConditionChecks {
     private static final Pattern FOREIGN_VALUE = Pattern.compile(
             "(?is)\\*(?!/\\*$).+|(?!\\*/\\*$).+\\*|\\dxx|[1-5]\\d\\d(-|\\.\\.)[1-5]\\d\\d|.*\\s(and|or)\\s+[\\w.-]+(\\s*(!?[$*^]?=|[<>])|\\s+(not\\s+)?in\\s).*");
 
-    /** Several words or several paths with commas or bars between them, or several statuses or hosts with spaces. */
+    /** Several words or several paths with commas or bars between them, or several statuses or hosts with spaces or semicolons. */
     private static final Pattern LIST = Pattern.compile(
             "[(\\[{]?([\\w.:-]+(/\\d+)?(\\s*[,|]\\s*[\\w.:-]+(/\\d+)?)+|/[^\\s,|\\\\]*(\\s*[,|]\\s*/[^\\s,|\\\\]*)+)[)\\]}]?"
-                    + "|\\d{3}(\\s+\\d{3})+|[\\w-]+\\.[\\w.-]+(\\s+[\\w-]+\\.[\\w.-]+)+");
+                    + "|\\d{3}([\\s;]+\\d{3})+|[\\w-]+\\.[\\w.-]+([\\s;]+[\\w-]+\\.[\\w.-]+)+");
 
     private ConditionChecks() {}
 
@@ -54,7 +54,7 @@ final class ConditionChecks {
                     error + "a prefix, suffix or substring is one text: repeat a negation, or create two rankings");
         } else if (LIST.matcher(value).matches()) {
             throw new IllegalArgumentException(error + "for a list, write '" + list
-                    + String.join(",", value.replaceAll("[()\\[\\]{}]", "").split("[\\s,|]+", -1))
+                    + String.join(",", value.replaceAll("[()\\[\\]{}]", "").split("[\\s,;|]+", -1))
                     + "', in which \\, and \\| stand for those characters");
         } else if (condition.operator().hasList()) {
             var unused = IpNetwork.parse(value);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.edgetopk.protocol.ranking.Condition;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -101,6 +102,14 @@ class ConditionChecksTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> checkConditions(condition))
                 .withMessageStartingWith("where has the invalid network");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"status in 500;503", "host not in a.example;b.example"})
+    void refusesAListWithSemicolons(String condition) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ConditionChecks.checkCanHold(List.of(Condition.parse(condition))))
+                .withMessageContaining("for a list, write '" + condition.replace(';', ',') + "'");
     }
 
     private static void checkConditions(String text) {
