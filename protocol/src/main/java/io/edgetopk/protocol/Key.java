@@ -1,6 +1,5 @@
 package io.edgetopk.protocol;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +63,6 @@ public final class Key implements Comparable<Key> {
 
     public byte[] toByteArray() {
         return getNameBytes().clone();
-    }
-
-    public void writeTo(ByteBuffer buffer) {
-        buffer.put(getNameBytes());
     }
 
     byte[] getNameBytes() {

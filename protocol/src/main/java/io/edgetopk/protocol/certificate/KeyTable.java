@@ -110,11 +110,6 @@ public final class KeyTable {
         return ids.keySet().stream();
     }
 
-    /** Returns the number of keys. It is the same on all replicas. */
-    public int size() {
-        return ids.size();
-    }
-
     /** Returns the sum of the keys' {@link Limits#getCapacityUnits}. */
     public long getCapacityUnits() {
         return capacityUnits;

@@ -24,10 +24,6 @@ public final class SiteTraffic {
         sampledUntilEpochMs = traffic.getOriginEpochMs();
     }
 
-    public long getWatermark() {
-        return watermark;
-    }
-
     public Optional<RankingCounter> findRanking(String name) {
         return Optional.ofNullable(rankings.get(name));
     }

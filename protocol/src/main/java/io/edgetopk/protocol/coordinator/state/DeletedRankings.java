@@ -33,10 +33,6 @@ public final class DeletedRankings {
         rankings.put(ranking.id, new Deleted(monotonicMs + RETENTION_MS, ends));
     }
 
-    boolean isEmpty() {
-        return rankings.isEmpty();
-    }
-
     public boolean contains(int rankingId) {
         return rankings.containsKey(rankingId);
     }
