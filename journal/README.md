@@ -163,6 +163,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [The coordinator at 4,000 sites and at 100 rankings](coordinator-at-scale.md)
 - [Where the time goes](where-the-time-goes.md): a profile of late answers on 400 sites
 - [Routine events on real sites](routine-events.md)
+- [Release 0.5 at the full load](release-at-full-load.md)
 
 ## Reviews and promise checks
 
@@ -342,6 +343,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A backfill lacked a retired site, and did not say so](bugs/backfill-hid-a-retired-site.md)
 - [An answer in the middle of a backfill understated its gap](bugs/backfill-understated-a-gap.md)
 - [A query lacked records that were dated ahead, without a gap](bugs/lost-records-dated-ahead.md)
+- [The purge of the Raft log could delete its new segment](bugs/purge-deletes-new-raft-segment.md)
 - [A purge left the queries in each site's log](bugs/purge-left-queries-in-the-log.md)
 
 ### A site's disk and memory
@@ -454,6 +456,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A follower shipped the random bytes of logrotate's `shred`, and the archive again](bugs/shredded-generation-is-shipped.md)
 - [Separate logs that start with the same health checks were taken for copies](bugs/similar-logs-are-taken-for-copies.md)
 - [Four ways lost a dated link's files without a message](bugs/skipped-targets-went-unreported.md)
+- [An unacknowledged batch of a lost log counted twice without a warning](bugs/unacknowledged-batch-of-a-lost-log.md)
 - [Unshipped lines vanished with their file](bugs/unshipped-lines-vanish-with-their-file.md)
 - [xz archives were skipped with unshipped lines](bugs/unsupported-archives-were-misjudged.md)
 - [A new URL made the follower forget a directory link's target](bugs/url-change-forgets-link-target.md)
