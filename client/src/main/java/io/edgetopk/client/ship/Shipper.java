@@ -47,6 +47,9 @@ public final class Shipper {
     /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is full. */
     static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Leaves a margin, because the lines that exceed a batch take a request of their own. */
+    static final int TARGET_BATCH_SIZE = LineReader.MAX_BATCH_SIZE / 8 * 7;
+
     private final SiteClient site;
     private final ShipSettings settings;
     private final ShipStatistics statistics;
@@ -251,12 +254,20 @@ public final class Shipper {
     private void shipRound(Follower running) throws IOException, InterruptedException {
         long startNs = System.nanoTime();
         Result result = running.shipRound();
+        long pollNs = POLL_INTERVAL.toNanos();
         boolean waits = result != Result.BEHIND;
-        while (waits && !stopSignal.await(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
-            waits = result == Result.SHIPPED
-                    && System.nanoTime() - startNs < MIN_BATCH_INTERVAL_NS
-                    && running.getBacklogSize() < LineReader.MAX_BATCH_SIZE;
+        while (waits) {
+            long waitNs = result == Result.IDLE
+                    ? pollNs
+                    : computeWaitNs(System.nanoTime() - startNs, running.getBacklogSize());
+            waits = !stopSignal.await(Math.min(waitNs, pollNs), TimeUnit.NANOSECONDS) && waitNs > pollNs;
         }
+    }
+
+    /** Returns the time until the next batch is due, if the logs keep growing by {@code backlogSize} in {@code elapsedNs}. */
+    static long computeWaitNs(long elapsedNs, long backlogSize) {
+        double fillNs = (double) elapsedNs * TARGET_BATCH_SIZE / (double) Math.max(1, backlogSize);
+        return Math.max(0, Math.min(MIN_BATCH_INTERVAL_NS, (long) fillNs) - elapsedNs);
     }
 
     private Future<Boolean> repeatStep(CompletionService<Boolean> tasks, Duration pause, Step step) {
