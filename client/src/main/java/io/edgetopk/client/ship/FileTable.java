@@ -8,10 +8,14 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.edgetopk.files.PrivateDirectories;
 import io.edgetopk.records.ByteArrays;
 import java.io.ByteArrayOutputStream;
@@ -23,10 +27,12 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +46,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -61,7 +68,10 @@ final class FileTable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
+            .addModule(new SimpleModule().addSerializer(new PathSerializer()))
             .build();
+    private static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     /** A file lock excludes only other processes. */
     private static final Map<Path, Object> MONITORS = new ConcurrentHashMap<>();
@@ -81,8 +91,24 @@ final class FileTable {
             Set<FollowedLog> logs,
             Set<String> removedIds) {}
 
+    /** Writes a path as its URI, as Jackson does. Each batch saves the same path twice, and {@link Path#toUri} calls stat. */
+    private static final class PathSerializer extends JsonSerializer<Path> {
+        private final Map<Path, String> uris = Collections.synchronizedMap(new WeakHashMap<>());
+
+        @Override
+        public Class<Path> handledType() {
+            return Path.class;
+        }
+
+        @Override
+        public void serialize(Path value, JsonGenerator output, SerializerProvider provider) throws IOException {
+            output.writeString(uris.computeIfAbsent(value, key -> key.toUri().toString()));
+        }
+    }
+
     private final Path directory;
     private final Path path;
+    private final Path lockPath;
     private final Object monitor;
     private final Map<String, Generation> generations = new LinkedHashMap<>();
     private final Map<String, FollowedLog> logs = new LinkedHashMap<>();
@@ -112,6 +138,7 @@ final class FileTable {
         PrivateDirectories.createOrRestrict(stateDirectory);
         directory = stateDirectory.toRealPath();
         path = directory.resolve("files");
+        lockPath = directory.resolve("files.lock");
         monitor = MONITORS.computeIfAbsent(directory, unused -> new Object());
     }
 
@@ -235,10 +262,7 @@ final class FileTable {
     }
 
     static FileChannel openPrivateFile(Path file, OpenOption... options) throws IOException {
-        return FileChannel.open(
-                file,
-                Set.of(options),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        return FileChannel.open(file, Set.of(options), OWNER_ONLY);
     }
 
     static IOException createCorruptionError(Path file) {
@@ -251,7 +275,7 @@ final class FileTable {
 
     private <T> T runTransaction(Action<T> action, boolean needsSync) throws IOException {
         synchronized (monitor) {
-            try (FileChannel lock = openPrivateFile(directory.resolve("files.lock"), CREATE, WRITE)) {
+            try (FileChannel lock = openPrivateFile(lockPath, CREATE, WRITE)) {
                 lock.lock();
                 boolean isSaved = false;
                 try {

@@ -40,11 +40,13 @@ final class SiteSession {
     private final SiteClient client;
     private final FileTable table;
     private final ShipSettings settings;
+    private final String formatQuery;
 
     /** The process of the site that last stated each generation's position. */
     private final Map<Generation, String> processIds = Collections.synchronizedMap(new WeakHashMap<>());
 
     private final Map<String, Checkpoints.Cut> cuts = new HashMap<>();
+    private final Map<String, Checkpoints> checkpointsByLogId = new HashMap<>();
     private volatile @Nullable StreamPositions site;
 
     /** The site's offset in the stream that counts the table's streams. */
@@ -54,6 +56,7 @@ final class SiteSession {
         this.client = client;
         this.table = table;
         this.settings = settings;
+        formatQuery = settings.format().toQuery();
     }
 
     static StreamPositions queryPosition(SiteClient client, String streamId) throws IOException {
@@ -227,13 +230,11 @@ final class SiteSession {
                     for (Map.Entry<String, Progress> entry : generation.progress.entrySet()) {
                         Progress progress = entry.getValue();
                         if (progress.streamId.equals(stream.id()) && progress.siteOffset == stream.siteOffset()) {
-                            new Checkpoints(table.getDirectory(), entry.getKey())
+                            getCheckpoints(entry.getKey())
                                     .add(ack.watermark(), stream.id(), stream.resumeOffset(), endOffset);
                             progress.siteOffset = endOffset;
                             progress.position = SavedPosition.of(batch.endPosition());
-                            progress.format = ack.watermark() >= ack.first()
-                                    ? settings.format().toQuery()
-                                    : progress.format;
+                            progress.format = ack.watermark() >= ack.first() ? formatQuery : progress.format;
                             putExisting(generation);
                         }
                     }
@@ -273,8 +274,7 @@ final class SiteSession {
                                     : ""));
         }
         long start = Math.min(Math.max(progress.floor, position.offset()), progress.getOffset());
-        new Checkpoints(table.getDirectory(), current.logId())
-                .add(position.watermark(), progress.streamId, start, position.offset());
+        getCheckpoints(current.logId()).add(position.watermark(), progress.streamId, start, position.offset());
         progress.siteOffset = position.offset();
         putExisting(generation);
     }
@@ -309,7 +309,7 @@ final class SiteSession {
     private long findKeptOffset(Generation generation, Progress old, String logId, long watermark) throws IOException {
         Checkpoints.Cut cut = cuts.get(logId);
         if (cut == null) {
-            cut = new Checkpoints(table.getDirectory(), logId).readCut(watermark);
+            cut = getCheckpoints(logId).readCut(watermark);
             cuts.put(logId, cut);
             if (!cut.isCovered()) {
                 settings.reportNotice("the site's earlier log counts up to watermark " + watermark
@@ -322,6 +322,11 @@ final class SiteSession {
                     + ". They are sent again, and count twice if it had reported them");
         }
         return Math.max(old.floor, cut.offsets().getOrDefault(old.streamId, old.siteOffset));
+    }
+
+    /** Call it in a transaction. */
+    private Checkpoints getCheckpoints(String logId) {
+        return checkpointsByLogId.computeIfAbsent(logId, unused -> new Checkpoints(table.getDirectory(), logId));
     }
 
     private static boolean isKnownAt(Generation generation, StreamPositions current) {
