@@ -44,11 +44,11 @@ public final class Shipper {
     private static final Duration PROBLEM_INTERVAL = Duration.ofMillis(500);
     static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
-    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is full. */
+    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is nearly full. */
     static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Leaves a margin, because the lines that exceed a batch take a request of their own. */
-    static final int TARGET_BATCH_SIZE = LineReader.MAX_BATCH_SIZE / 8 * 7;
+    private static final int TARGET_BATCH_SIZE = LineReader.MAX_BATCH_SIZE / 8 * 7;
 
     private final SiteClient site;
     private final ShipSettings settings;

@@ -79,6 +79,21 @@ class ShipperTest {
         assertThat(site.getKeys()).isEqualTo(keys);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 34_000, 60_000})
+    void sendsABusyLogWhenItsBatchIsNearlyFull(long bytesPerMs) {
+        long dueMs = 50 + Shipper.computeWaitNs(50_000_000, 50 * bytesPerMs) / 1_000_000;
+        assertThat(dueMs * bytesPerMs).isBetween(LineReader.MAX_BATCH_SIZE * 3L / 4, LineReader.MAX_BATCH_SIZE - 1L);
+    }
+
+    @Test
+    void waitsForABatchUntilTheIntervalEndsOrItIsFull() {
+        assertThat(Shipper.computeWaitNs(50_000_000, 0)).isEqualTo(150_000_000);
+        assertThat(Shipper.computeWaitNs(50_000_000, 1000)).isEqualTo(150_000_000);
+        assertThat(Shipper.computeWaitNs(50_000_000, LineReader.MAX_BATCH_SIZE)).isZero();
+        assertThat(Shipper.computeWaitNs(Long.MAX_VALUE, 1)).isZero();
+    }
+
     @Test
     void sendsOnlyNewLinesOnARerunUnlessAskedToCountAgain() throws IOException {
         Files.writeString(file, "a\nb");
