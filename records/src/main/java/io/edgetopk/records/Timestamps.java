@@ -14,6 +14,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class Timestamps {
     private static final String MONTH_NAMES = "JanFebMarAprMayJunJulAugSepOctNovDec";
     private static final int ISO_DATE_LENGTH = "2027-01-08".length();
     private static final int LOG_DATE_LENGTH = "08/Jan/2027".length();
+    private static final int LOG_TIME_LENGTH = "08/Jan/2027:10:00:10 +0000".length();
     private static final int TIME_LENGTH = "10:00:10".length();
     private static final long DAY_MS = 86_400_000;
 
@@ -41,6 +43,10 @@ final class Timestamps {
     private long localMinute = Long.MIN_VALUE;
     private long zoneOffsetMs;
 
+    // The last time in the common log format. All lines of one second repeat it.
+    private final byte[] lastLogText = new byte[LOG_TIME_LENGTH];
+    private long lastLogTimeMs;
+
     /** A time without an offset is in {@code zone}, or if that is null, at the default offset. */
     Timestamps(@Nullable ZoneId zone) {
         zoneRules = zone == null ? null : zone.getRules();
@@ -57,7 +63,7 @@ final class Timestamps {
     long parseTime(byte[] text, int start, int end) {
         long timeMs;
         if (end - start > LOG_DATE_LENGTH && text[start + 2] == '/') {
-            timeMs = addTimeOfDay(parseLogDate(text, start), text, start + LOG_DATE_LENGTH + 1, end);
+            timeMs = parseLogTime(text, start, end);
         } else if (end - start > ISO_DATE_LENGTH && text[start + 4] == '-') {
             timeMs = parseIsoTime(text, start, start + ISO_DATE_LENGTH, start + ISO_DATE_LENGTH + 1, end);
         } else {
@@ -96,6 +102,19 @@ final class Timestamps {
         long dateMs = computeDateMs(
                 parseYear(text, dateStart), parseTwoDigits(text, dateStart + 5), parseTwoDigits(text, dateStart + 8));
         return addTimeOfDay(dateMs, text, timeStart, timeEnd);
+    }
+
+    private long parseLogTime(byte[] text, int start, int end) {
+        if (Arrays.equals(text, start, end, lastLogText, 0, LOG_TIME_LENGTH)) {
+            return lastLogTimeMs;
+        }
+        long timeMs = addTimeOfDay(parseLogDate(text, start), text, start + LOG_DATE_LENGTH + 1, end);
+        // Without an offset of its own, the time depends on defaultOffsetMs.
+        if (end - start == LOG_TIME_LENGTH && (text[end - 5] == '+' || text[end - 5] == '-')) {
+            System.arraycopy(text, start, lastLogText, 0, LOG_TIME_LENGTH);
+            lastLogTimeMs = timeMs;
+        }
+        return timeMs;
     }
 
     private static long parseLogDate(byte[] text, int start) {
