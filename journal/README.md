@@ -342,6 +342,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 
 - [A backfill lacked a retired site, and did not say so](bugs/backfill-hid-a-retired-site.md)
 - [An answer in the middle of a backfill understated its gap](bugs/backfill-understated-a-gap.md)
+- [A slow clock moved an earlier retirement back, and a backfill hid the site](bugs/slow-clock-redated-a-retirement.md)
 - [A query lacked records that were dated ahead, without a gap](bugs/lost-records-dated-ahead.md)
 - [The purge of the Raft log could delete its new segment](bugs/purge-deletes-new-raft-segment.md)
 - [A purge left the queries in each site's log](bugs/purge-left-queries-in-the-log.md)

@@ -141,6 +141,23 @@ class AdoptionGapTest {
         assertThat(countIncompleteSites()).isEqualTo(expected);
     }
 
+    @Test
+    void slowClockAtALaterRetirementDoesNotHideAnEarlierOne() {
+        retireSecondSiteUnderSlowClock();
+        createRanking(Map.of("backfill", "30s"));
+
+        assertThat(getAnswer().sites().get(0).gapFirst()).isEqualTo(1);
+    }
+
+    /** Asserts the symptom of a known issue. */
+    @Test
+    void knownBugRetirementUnderASlowClockIsNotStated() {
+        retireSecondSiteUnderSlowClock();
+        createRanking(Map.of("backfill", "30s"));
+
+        assertThat(getAnswer().sites().get(1).gapFirst()).isEqualTo(NO_GAP);
+    }
+
     /** Asserts the symptom of a known issue. */
     @Test
     void knownBugRebuildForgetsTheGapInAWindow() {
@@ -171,6 +188,20 @@ class AdoptionGapTest {
         cluster.runFor(2000);
         cutOffSite();
         assertThat(cluster.commit(Commands.retire(site.id))).isEmpty();
+    }
+
+    /** After the rebuild, no earlier term and no reachable site shows that the leader's clock is behind. */
+    private void retireSecondSiteUnderSlowClock() {
+        TestSite second = cluster.sites.get(1);
+        retireSiteWhileRetaining();
+        second.add("retained", 50);
+        cluster.leaderEpochOffsetMs = -600_000;
+        rebuildCluster(List.of(second));
+        assertThat(cluster.commit(Commands.retire(site.id))).isEmpty();
+        cluster.disconnect(second);
+        cluster.runFor(5000);
+        assertThat(cluster.commit(Commands.retire(second.id))).isEmpty();
+        cluster.leaderEpochOffsetMs = 0;
     }
 
     private int countIncompleteSites() {

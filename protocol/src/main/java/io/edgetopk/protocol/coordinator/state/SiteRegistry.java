@@ -395,10 +395,11 @@ public final class SiteRegistry {
         boolean hasSavedEntries = versionEra > 0 && listUnconnected().isEmpty();
         List<SiteEntry> changed = new ArrayList<>();
         for (SiteRecord site : getAll()) {
-            site.endedAtMs =
-                    site.isRetired() || site.isMerged() ? Math.min(site.endedAtMs, nowMs) : SiteEntry.NOT_ENDED;
+            // An end is dated once. A later entry's clock can be behind, and an earlier date would hide missing events.
+            long endMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
+            site.endedAtMs = site.isRetired() || site.isMerged() ? endMs : SiteEntry.NOT_ENDED;
             if (site.lostBeforeMs == UNDATED_LOSS) {
-                site.lostBeforeMs = Math.min(site.endedAtMs, nowMs);
+                site.lostBeforeMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
             }
             site.checkInvariants();
             SiteEntry saved = rankings.catalog.sites().get(site.id);
