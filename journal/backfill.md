@@ -30,6 +30,10 @@ A coverage is one range, so a backfill ends at the first gap in the records, suc
 | 3063 | The table of sites kept that flag after a report without a gap | It compares the gap at each report |
 | Runs with clock steps | Raising the bound on event times at a clock's correction widened the gaps of queries | Backfills have their own bound |
 | 187, 411 | The checker expected events from before a site's reset | It excuses those before `lost_before`, which the answer states |
+| 2082, 4060, 4187 | The checker expected `gap_first` for a site that reported after a blocked answer's proof, and was then retired | It excuses a blocked answer while the prefix counts that site |
+| 3323, 4910 | The checker's own ranking made the limit on entries too low, so no answer showed the backfill's end | At a low limit it reads the progress from the prefix |
+| 2294 | A ranking with 3 keys and a capacity of 3 entries at each site stays at `state_limit` | Open: `KnownBackfillLimitTest` |
+| 3925 | [A slow clock moved a retirement back](bugs/slow-clock-redated-a-retirement.md) | An end is dated once |
 
 ## Speed
 

@@ -353,7 +353,7 @@ public final class RankingInvariants {
         }
     }
 
-    /** A retired site never catches up, so a backfill that has none of its events must state the gap. */
+    /** A retired site never reports again, so a backfill that has none of its events must state the gap. */
     private void checkRetiredSite(RankingStatus ranking, Answer answer, Answer.Site site) {
         ExpectedLog log = getExpectedLog(site.id());
         if (site.state() != Answer.SiteState.RETIRED) {
@@ -361,6 +361,7 @@ public final class RankingInvariants {
         } else if (ranking.backfill() != null
                 && site.watermark() == 0
                 && site.gapFirst() == LateAdoptions.NO_GAP
+                && !isBlockedBeforeFirstReport(ranking, answer, site.id())
                 && !ExpectedLog.isKeptLog(site.id())
                 && !log.hasReplacedDisk()
                 && !hasLackedLabels(site.id())) {
@@ -372,6 +373,15 @@ public final class RankingInvariants {
                         "P4 backfill: version=" + answer.version() + " omits " + event + " of the retired " + site);
             });
         }
+    }
+
+    /** A blocked answer keeps the watermarks of its last proof. The prefix has the site's later reports, which the next proof counts. */
+    private static boolean isBlockedBeforeFirstReport(RankingStatus ranking, Answer answer, String siteId) {
+        return answer.status() == Answer.Status.BLOCKED
+                && Optional.ofNullable(ranking.prefixAnswer())
+                        .flatMap(prefix -> findSite(prefix, siteId))
+                        .filter(reported -> reported.watermark() > 0)
+                        .isPresent();
     }
 
     /** Returns whether wrong clocks or a late adoption excuse a stale flag on {@code site}, which {@code answer} lists. */

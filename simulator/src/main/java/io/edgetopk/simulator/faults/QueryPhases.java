@@ -185,37 +185,44 @@ final class QueryPhases {
                         RankingDefinition.NO_TTL,
                         maxBackfillMs / 1000 * 1000)));
         long deadlineUs = context.scheduler.getNowUs() + BACKFILL_TIMEOUT_US;
-        while (!isFilled(name)) {
-            long unfilledCount = countUnfilledPositions(name);
+        while (!isFilled(name, liveness)) {
+            long unfilledCount = countUnfilledPositions(name, liveness);
             liveness.waitUntil(
                     "a backfill that ends without a gap, or progresses",
                     BACKFILL_PROGRESS_TIMEOUT_US + liveness.getProgressTimeoutUs(),
-                    () -> isFilled(name) || countUnfilledPositions(name) < unfilledCount);
+                    () -> isFilled(name, liveness) || countUnfilledPositions(name, liveness) < unfilledCount);
             if (context.scheduler.getNowUs() > deadlineUs) {
                 throw new PromiseViolation("liveness: expected the end of a backfill within "
-                        + BACKFILL_TIMEOUT_US / SECOND_US + " s: " + listFreshSites(name));
+                        + BACKFILL_TIMEOUT_US / SECOND_US + " s: " + listFreshSites(name, liveness));
             }
         }
         context.submitToLeader(Commands.deleteRanking(name));
     }
 
-    private boolean isFilled(String rankingName) {
-        List<Answer.Site> sites = listFreshSites(rankingName);
+    private boolean isFilled(String rankingName, Liveness liveness) {
+        List<Answer.Site> sites = listFreshSites(rankingName, liveness);
         return sites.size() == context.getRunningSites().size()
                 && sites.stream().allMatch(site -> site.gapFirst() == LateAdoptions.NO_GAP);
     }
 
     /** Returns {@link Long#MAX_VALUE} until every running site is fresh in the ranking's answer. */
-    private long countUnfilledPositions(String rankingName) {
-        List<Answer.Site> sites = listFreshSites(rankingName);
+    private long countUnfilledPositions(String rankingName, Liveness liveness) {
+        List<Answer.Site> sites = listFreshSites(rankingName, liveness);
         return sites.size() == context.getRunningSites().size()
                 ? sites.stream().mapToLong(site -> site.first() - 1).sum()
                 : Long.MAX_VALUE;
     }
 
-    private List<Answer.Site> listFreshSites(String rankingName) {
+    /** The new ranking can make the limit on entries too low for a proof. Its backfill must still end, as the prefix then shows. */
+    private List<Answer.Site> listFreshSites(String rankingName, Liveness liveness) {
         RankingStatus ranking = context.checker.getRankings().get(rankingName);
-        Answer answer = ranking == null || ranking.backfill() == null ? null : ranking.reachableAnswer();
+        if (ranking == null || ranking.backfill() == null) {
+            return List.of();
+        }
+        Answer answer = ranking.reachableAnswer();
+        if (answer != null && answer.blockedReason() == Answer.BlockedReason.STATE_LIMIT && liveness.hasLowLimit()) {
+            answer = ranking.prefixAnswer();
+        }
         return answer == null
                 ? List.of()
                 : answer.sites().stream()
