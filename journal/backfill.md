@@ -34,6 +34,8 @@ A coverage is one range, so a backfill ends at the first gap in the records, suc
 | 3323, 4910 | The checker's own ranking made the limit on entries too low, so no answer showed the backfill's end | At a low limit it reads the progress from the prefix |
 | 2294 | A ranking with 3 keys and a capacity of 3 entries at each site stays at `state_limit` | Open: `KnownBackfillLimitTest` |
 | 3925 | [A slow clock moved a retirement back](bugs/slow-clock-redated-a-retirement.md) | An end is dated once |
+| 7460 | The checker expected a stale flag for a mistimed event that the ranking does not count | It looks only at the events of the ranking |
+| 7618 | A backfill of 3 s makes three steps in 40 s, and then none in 35 s | Open: a spill is pending at nearly every attempt. `KnownBackfillLimitTest` |
 
 ## Speed
 
