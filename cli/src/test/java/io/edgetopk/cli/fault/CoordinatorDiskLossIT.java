@@ -1,6 +1,7 @@
 package io.edgetopk.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.edgetopk.cli.cluster.NodeSpec;
 import io.edgetopk.cli.cluster.Ports;
@@ -101,8 +102,9 @@ class CoordinatorDiskLossIT extends FaultTestBase {
         ProgramRun.runEdgetopk(cluster.getDirectory(), "certs", "--dir", tlsRoot, "--coordinator", "c9");
 
         cluster.startNode(createReplacement(old, peers, tlsRoot));
+        waitForResource("c9", "/v1/status", CoordinatorStatus.class);
         List<String> survivors = cluster.getCoordinatorIdsExcept(oldId);
-        cluster.runAdminCommand(survivors.get(0), "replicas", "set", peers);
+        setReplicas(List.of(survivors.get(0), survivors.get(1), "c9"), peers);
         cluster.replaceCoordinator(oldId, "c9");
         waitUntilServing("c9");
 
@@ -111,6 +113,30 @@ class CoordinatorDiskLossIT extends FaultTestBase {
         load.waitUntilLive();
         cluster.restartNodes(survivors.subList(0, 1));
         waitUntilServing(survivors.get(0));
+    }
+
+    /** An election interrupts the command, which then continues when it is repeated. Any other failure fails the test. */
+    private void setReplicas(List<String> ids, String peers) throws Exception {
+        await("the change of the replicas")
+                .atMost(ProgramRun.TIMEOUT)
+                .pollInSameThread()
+                .until(() -> {
+                    long term = fetchLeaderTerm(ids);
+                    try {
+                        cluster.runAdminCommand(ids.get(0), "replicas", "set", peers);
+                        return true;
+                    } catch (AssertionError failure) {
+                        if (failure.getMessage().contains("outcome_unknown") && fetchLeaderTerm(ids) > term) {
+                            return false;
+                        }
+                        throw failure;
+                    }
+                });
+    }
+
+    private long fetchLeaderTerm(List<String> ids) {
+        return waitForResource(cluster.waitForLeader(ids), "/v1/status", CoordinatorStatus.class)
+                .term();
     }
 
     private static NodeSpec createReplacement(NodeSpec old, String peers, Path tlsRoot) {
