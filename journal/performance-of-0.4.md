@@ -180,3 +180,90 @@ and each version's `benchmarks/wan --seconds 120 regional drifting flash-crowd`.
 | `flash-crowd` | 887 to 911 | 369 to 382 | 299 to 310 |
 | Longest delay in `flash-crowd`, s | 1.69 to 1.75 | 1.74 to 1.81 | 1.71 |
 | The leader's protocol code in it, millicores | 63 to 76 | 32 to 41 | 38 to 41 |
+
+## At the edge
+
+These were measured on releases up to 0.4, unless they compare with one.
+
+`benchmarks/edge --seed 6101` follows a combined log of 200,000 lines/s with `ship` and one site, with fsync, and checks every ranking.
+Figures in this section are the median and range of three runs, with six benchmarks on the machine at a time.
+[The journal](edge-rooflines.md) compares each miss with its roofline.
+
+| Rankings | Cores of both, of which `ship` takes 0.07 | Site memory |
+|---|---|---|
+| `default` (`--warm-up 50`) | **0.23** (0.22 to 0.23; target 0.22) | 630 MB |
+| `default`, at the memory limit (`--single-use-share 0.1 --preload 60000000 --seconds 20`) | 0.29 (0.27 to 0.32; target 0.35) | 1.1 GB |
+| Six, before the windows fill (`--single-use-share 0.1 --cdn --warm-up 30`) | 0.68 (0.65 to 0.69; target 0.8) | 1.1 GB |
+
+A line was saved within 0.47 s of being written. The same lines in 16 logs (`--shippers 16`) take 0.24 core at the site, and 0.03 for each
+shipper in its first minute.
+
+With six rankings over 390 s, so that windows expire, a site alone took **0.76 core** (0.7) and 1 GiB, with an ack p99 of **46 ms** (10) and
+a restart of 6 s (one run of `load --workload cdn --records` on a busy machine). An hour's window takes about 10 GB of disk, extrapolated
+from five minutes.
+
+| Client, 10 million events (`benchmarks/clients --seed 6101`) | Million events per CPU-second of the client |
+|---|---|
+| `ship`, a file of combined lines, with the JVM's start | **1.6** (1.5 to 1.8; target 3) |
+| The same with JSON lines | 2.4 (2.3 to 2.5; target 1.5) |
+| The same with keys; with keys in gzip | 3.0; 1.4 |
+| The Java `Producer`, once compiled | 3.3 (3.2 to 3.8) |
+
+### A saturated site
+
+`benchmarks/ingest --seed 6101 --warmup 14 --seconds 10 SCENARIO` posts Zipf 0.9 over 5 million keys of 64 bytes. Splitting, hashing and
+counting alone reach 9 million events per CPU-second.
+
+| Requests | Scenario | Million events per CPU-second |
+|---|---|---|
+| Keys, in batches of 4,000 | `keys:4000:8` | **2.8** (2.5 to 3.2; target 4.7) |
+| The same in gzip | `gzip:4000:8` | **1.4** (1.4 to 1.5; target 2) |
+| NDJSON | `ndjson:4000:8` | **1.4** (1.3 to 1.4; target 2) |
+| A new connection for each 2,000 keys | `reconnect:2000:1` | **1.9** (1.6 to 1.9; target 2.5) |
+| Batches of 10, on 256 connections | `keys:10:256` | 0.20 (0.17 to 0.22) |
+| Batches of 10, each with its own sync | `keys:10:1` | 0.039 (0.038 to 0.045) |
+
+After 5 million keys were each posted once, so that all are tied, `keys:4000:8` takes 1.27 million events per CPU-second (1.21 to 1.77), against 0.79
+(0.18 to 0.81) in 0.4.0. These are three alternating runs of `--warmup 10 --seconds 15` on an idle VM, without the benchmark's first phase of Zipf traffic.
+
+One run of `benchmarks/store --rankings key:0 --seconds 3600 --speed 100 --memory-limit-mib 1024` is an hour with 10% single-use keys.
+It writes **25 bytes** an event (23), with the merges of runs, and a cold key takes 33 bytes (40) in each run that has it.
+With six rankings (`--seconds 90 --speed 2`), a ranking's queries in a tick take 5 to 6 ms at the median.
+
+| At 200,000 events/s | Ack p99.9 |
+|---|---|
+| Steady (`keys:1000:16:200000`), one run | 11 ms |
+| k raised to 10,000 over 10 million cold keys (`QueryStallBenchmark RAISE_K`) | **146 ms** (139 to 204; target 50) |
+| One site with 50 popular keys and 90% single-use ones (`QueryStallBenchmark FLOOD`) | **387 ms** (278 to 499; target 50) |
+
+Those pauses are full garbage collections. In that flood the site is **stale 50 to 80%** of the time.
+
+### Other inputs
+
+`benchmarks/interfaces --seed 6103 --keys N` posts keys of 200 bytes to a new site over one connection. These are three runs on a busy machine.
+
+| Interface | 1,000 keys | 1.6 million keys (N = 2,000,000) |
+|---|---|---|
+| Batches of 4,000: events per CPU-second | 1.2 to 1.4 million | 0.7 to 0.8 million |
+| `count`: median; longest | 7 to 9 ms; 30 ms | 7 to 29 ms; 60 ms |
+| `merge`, until the answer has it | 2.7 to 2.9 s | 10 to 14 s |
+
+`merge` sends a key once for each ranking and window step that counts it. Six rankings with 11.5 million events take 21 to 28 s.
+
+### Peers
+
+`benchmarks/peers` ranks 10 million combined lines with 2.3 million keys, three times each. DuckDB and GoAccess got the first 2 million.
+Every ranking was exact. edgetopk's figure includes the shipper's start, the site and a coordinator; Valkey and ClickHouse get batches
+that are already parsed and summed.
+
+| Tool | Durable | Thousand lines per CPU-second: live ranking | One answer at the end |
+|---|---|---|---|
+| edgetopk | Yes | 511 to 534 | |
+| ClickHouse 18.16, summing table | No | 215 to 247 | 956 to 973 |
+| Valkey 9.1 | Yes | 211 to 229 | |
+| DuckDB 1.5 | Yes | 171 to 238 | 180 to 221 |
+| mawk | No | | 512 to 612 |
+| GoAccess 1.7 | No | | 83 to 91 |
+
+By the medians, edgetopk does 2.3 times (2) as much as the best live peer. For one answer at the end it **equals mawk**, and ClickHouse
+does **1.8 times** as much.

@@ -74,7 +74,7 @@ What remains with only the sites' links capped, 10 sites a machine, and those fi
 
 ## The fourth run
 
-Build `5e8d9ceb`, seed 9304, 40 machines of 8 cores with 10 sites and 2.56 Mbit/s each. [The manual](../docs/performance.md#routine-events) has the longest delays. The host took a mean of 50% of
+Build `5e8d9ceb`, seed 9304, 40 machines of 8 cores with 10 sites and 2.56 Mbit/s each. [A later run](release-at-full-load.md) had the full rate. The host took a mean of 50% of
 one site machine's time, up to 63% of five others' for seconds, and 26 to 39% of the leader's during the creation. They are in the figures. The recount of 2.4 billion events matched all 16,117 versions.
 
 | Event | Median site, s | Last site, s | Sites over 2 s | What the last ones waited for |
