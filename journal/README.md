@@ -154,6 +154,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [The WAN cost of 0.4 and its baselines](wan-cost-of-0.4.svg): a chart
 - [The edge against its rooflines](edge-rooflines.md)
 - [What the fixes of 0.4 cost on the ingest path](ingest-cost-of-0.4.md)
+- The edge's cost in 0.5: `edge-cost-of-0.5.md`
 - [The demo on two cores](demo-on-two-cores.md)
 - [The runs at full scale](full-scale-run.md)
 - [Six rankings on 400 real sites](six-rankings-at-scale.md)
@@ -226,6 +227,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [One dropped Raft connection ended a follower](bugs/dead-append-connection-ends-follower.md)
 - [A leader kept its dead connections to a follower that was behind its snapshot](bugs/dead-connection-behind-snapshot.md)
 - [A replica without a majority keeps a deleted ranking's keys](bugs/deleted-keys-remain-without-majority.md)
+- [A leader could exit when it was deposed](bugs/deposed-leader-exits.md)
 - [An empty or deleted Raft segment passed the commit mark](bugs/empty-raft-segment-passes-commit-mark.md)
 - [An upgrade on a full disk left a replica that never started again](bugs/failed-first-write-leaves-empty-file.md)
 - [A failed sync left a hole in the Raft log](bugs/failed-sync-of-the-raft-log.md)
@@ -298,6 +300,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A ranking kept obsolete time zone rules](bugs/obsolete-time-zone-rules.md)
 - [A running site kept the old rules of a time zone](bugs/running-site-keeps-old-zone-rules.md)
 - [A site stayed flagged for up to 4.5 s after a pause](bugs/site-flagged-after-its-pause.md)
+- A slow clock moved an earlier retirement back, and a backfill hid the site: `bugs/slow-clock-redated-a-retirement.md`
 - [The stale flag could be late when a site's clock gained](bugs/stale-flag-was-late-under-drift.md)
 - [Wrong event times lost their flag when their process ended](bugs/unconfirmed-times-of-an-ended-process.md)
 - [A window without a reporting site kept its events for ever](bugs/unreported-window-never-expires.md)
