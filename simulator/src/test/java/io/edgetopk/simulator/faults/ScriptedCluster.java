@@ -15,6 +15,7 @@ import io.edgetopk.simulator.cluster.Cluster;
 import io.edgetopk.simulator.cluster.ClusterObserver;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.cluster.SiteNode;
+import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.core.Scheduler;
 import io.edgetopk.simulator.core.SimulatedProcess;
 import io.edgetopk.simulator.disk.MemoryDisk;
@@ -140,6 +141,10 @@ final class ScriptedCluster {
 
     SiteNode getSite(int index) {
         return cluster.getSites().get(index);
+    }
+
+    Clock getCoordinatorClock() {
+        return coordinator.getClock();
     }
 
     long getNowUs() {

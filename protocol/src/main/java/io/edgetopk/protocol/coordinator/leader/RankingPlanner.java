@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +239,7 @@ final class RankingPlanner {
     /**
      * Returns {@code sites} without the few whose first report of a new period is still on its way. One certificate of the old period
      * would outweigh all others. A site that stays behind, as with a wrong clock, is stale and is not left out.
+     * Stale sites alone start no period, since the others would be left out until the true time has reached theirs.
      */
     private List<RankedSite> removeLateSites(List<RankedSite> sites, long nowMs) {
         if (!hasPeriods) {
@@ -245,11 +247,11 @@ final class RankingPlanner {
         }
         long startMs =
                 sites.stream().mapToLong(RankingPlanner::getWindowStartMs).max().orElse(0);
+        Predicate<RankedSite> isStale = site -> site.getSealedAtMs() < nowMs - 2 * Publication.MAX_FRESH_AGE_MS;
         List<RankedSite> current = sites.stream()
-                .filter(site -> getWindowStartMs(site) == startMs
-                        || site.getSealedAtMs() < nowMs - 2 * Publication.MAX_FRESH_AGE_MS)
+                .filter(site -> getWindowStartMs(site) == startMs || isStale.test(site))
                 .toList();
-        return 2 * current.size() > sites.size() ? current : sites;
+        return 2 * current.size() > sites.size() && !current.stream().allMatch(isStale) ? current : sites;
     }
 
     private static long getWindowStartMs(RankedSite site) {
