@@ -19,13 +19,29 @@ The simulator's archive has no retention, its senders' reports have no delay, an
 
 ## The changes for rounded counts and backfill
 
-Each was read by someone who had not written it. These became weaker, and are not restored:
+Each was read by someone who had not written it. Six became weaker, and four of them are restored:
 
-| Test | What it no longer catches |
+| Test | What it no longer caught | Now |
+|---|---|---|
+| `QueryPhases` | A slow backfill | A total deadline of 120 s, beside that of each progress. The first deadline was 30 s, but the slowest of 142 backfills takes 47.5 s, and the next 20 s |
+| `RankingInvariants` | A `first` that falls without a backfill | It may fall only while an earlier batch is within 3 s of the backfill's interval. The largest distance in 1,019 falls was 0.8 s. Seed 27 catches a site that fills every ranking from its first record |
+| `PlannerTest` | The rounds of a surprise among rounded counts | The old case passes unchanged, and is back beside the new one |
+| `KnownLateAnswersTest` | Its symptom at one given limit | One limit again, half of the entries, where 80 of 150 answers show it |
+| `Liveness` | Up to 30 s of `state_limit` after a merge at the entry limit | Not restored: it is a known issue of the protocol |
+| The promise check, while records are retained | Events from up to 5 s before `counted_from` | Not restored: the manual allows "a few seconds", and they are recounted |
+
+The 390 of the first 1,600 seeds that retain records have the same totals of faults, answers and simulated seconds with these checks.
+
+## The last changes before the release
+
+| Test | Finding |
 |---|---|
-| `QueryPhases` | A slow backfill. Its deadline applies to each progress, since a busy simulated site exceeded the total. A stuck one, or a gap, still fails |
-| `Liveness` | Up to 30 s of `state_limit` after a merge at the entry limit, which is a known issue |
-| `KnownLateAnswersTest` | Its symptom at one given limit: any of five suffices |
-| `PlannerTest` | The rounds that a surprise takes among rounded counts |
-| `RankingInvariants` | A `first` that falls without a backfill at a site that retains records. The counts are still recounted |
-| The promise check, while records are retained | Events from up to 5 s before `counted_from` |
+| Seeds 224 and 905 in `SimulationTest` | The sweep requires exactly these two failures, so no other seed is excused. They end early, which hides their later checks. With only the failing checks of P5 disabled, both pass to the end |
+| The same seeds in `plant-bugs` | As strict: they never count as a catch |
+| `NonMemberVoterTest` | As strict. It repeats only the set-up's request, until the change has begun. It still skips itself if an election disturbs the set-up |
+| Single reads in `checks/promises` | As strict. They are repeated within the 45 s of a step. Changed by the reviewer, and [described there](promise-check-of-0.5.md#races-of-the-checker) |
+| `CoordinatorDiskLossIT` | **Slightly weaker.** It repeats `replicas set` after `outcome_unknown` with a new term, as the manual says. An election that the change itself causes would pass |
+| `RankingInvariants`, a retired site without a gap | **Slightly weaker.** It excuses a blocked answer while the prefix counts that site. The rule `backfill-gap` of the promise check lacks this exception |
+| `QueryPhases`, at a low entry limit | **Slightly weaker.** It reads a backfill's progress from the prefix if the answer names `state_limit`. Both deadlines still apply |
+| `KafkaCheckpointsTest`, `SitePositionTest`, `LogFormatTest` | Stricter: they require a new notice or message |
+| `ArchitectureTest` | As strict: `benchmarks` may now depend on `cli`, and not the reverse |
