@@ -316,13 +316,14 @@ public final class ExpectedLog {
                 .reduce(0, Math::max);
     }
 
-    /** Returns an event that a wrong clock has moved across {@code windowStartMs} from further than {@code toleranceMs}. */
+    /** Returns an event of the ranking that a wrong clock has moved across {@code windowStartMs} from further than {@code toleranceMs}. */
     Optional<Event> findMistimedEvent(
             RankingDefinition definition, long first, long watermark, long windowStartMs, long toleranceMs) {
         return timeErrorsMs.keySet().stream()
                 .filter(batch -> batch.getFirst() >= first && includes(findBatch(watermark), batch))
                 .filter(batch -> LabelHistory.hasLabels(batch.labels, definition))
                 .flatMap(batch -> batch.events.stream())
+                .filter(event -> event.weight() >= 0 || !definition.projection().equals(Event.WEIGHTED))
                 .filter(event -> event.timeMs() >= windowStartMs
                         ? event.trueTimeMs() < windowStartMs - toleranceMs
                         : event.trueTimeMs() >= windowStartMs + toleranceMs)

@@ -217,8 +217,10 @@ public final class RankingInvariants {
      * room for single offsets, up to 2^24. Once the ranking has had more than {@code maxOffsetCount}, the keys that lack them are exempt.
      */
     public void checkOffsetSums(Verification verification, long maxOffsetCount) {
-        hasExceededOffsetLimit |=
-                (long) verification.dormantKeys().getKeyCount() * expectedLogs.size() > maxOffsetCount;
+        // The kept reports of a lost log have offsets like a site.
+        int holderCount =
+                Math.max(expectedLogs.size(), verification.certificates().size());
+        hasExceededOffsetLimit |= (long) verification.dormantKeys().getKeyCount() * holderCount > maxOffsetCount;
         Predicate<Key> isExempt =
                 key -> hasExceededOffsetLimit && verification.dormantKeys().lacksSiteOffsets(key);
         Set<String> siteIds = verification.certificates().keySet();

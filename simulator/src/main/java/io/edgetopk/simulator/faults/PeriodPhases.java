@@ -7,7 +7,9 @@ import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.period.AnswerId;
+import io.edgetopk.protocol.coordinator.period.AnswerPart;
 import io.edgetopk.protocol.coordinator.period.ClosingPeriod;
+import io.edgetopk.protocol.coordinator.period.PeriodCloser;
 import io.edgetopk.protocol.coordinator.period.PeriodProof;
 import io.edgetopk.protocol.coordinator.period.PeriodState;
 import io.edgetopk.protocol.ranking.Window;
@@ -77,6 +79,9 @@ final class PeriodPhases {
             PeriodState state =
                     getState().orElseThrow(() -> new PromiseViolation("liveness: no leader closes the periods"));
             List<ClosingPeriod> unclosed = listUnclosed(state);
+            if (unclosed.isEmpty() && isExcused(liveness) && waitUntilStored(state)) {
+                break;
+            }
             if (unclosed.isEmpty() || !isExcused(liveness)) {
                 throw new PromiseViolation("liveness: the leader lacks the answers " + listMissing(state)
                         + ", and these periods are not closed: "
@@ -153,6 +158,16 @@ final class PeriodPhases {
     /** A wrong clock can keep a site from ever reporting a period, and a low limit can block the proof. */
     private boolean isExcused(Liveness liveness) {
         return liveness.hasLowLimit() || !context.findWrongClocks().isEmpty();
+    }
+
+    /** An excused period can close just before the deadline. Its answer is then in the ledger, and the closer's next pass stores it. */
+    private boolean waitUntilStored(PeriodState state) {
+        List<AnswerId> loggedIds =
+                state.listClosedAnswers().stream().map(AnswerPart::id).toList();
+        return loggedIds.containsAll(listMissing(state))
+                && runUntilState(
+                        later -> listMissing(later).isEmpty(),
+                        context.scheduler.getNowUs() + PeriodCloser.INTERVAL_MS * MILLISECOND_US);
     }
 
     private List<ClosingPeriod> listUnclosed(PeriodState state) {
