@@ -154,7 +154,8 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [The WAN cost of 0.4 and its baselines](wan-cost-of-0.4.svg): a chart
 - [The edge against its rooflines](edge-rooflines.md)
 - [What the fixes of 0.4 cost on the ingest path](ingest-cost-of-0.4.md)
-- The edge's cost in 0.5: `edge-cost-of-0.5.md`
+- [The edge's cost in 0.5](edge-cost-of-0.5.md)
+- [Three releases on the same traffic](three-releases.md)
 - [The demo on two cores](demo-on-two-cores.md)
 - [The runs at full scale](full-scale-run.md)
 - [Six rankings on 400 real sites](six-rankings-at-scale.md)
@@ -164,6 +165,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [The coordinator at 4,000 sites and at 100 rankings](coordinator-at-scale.md)
 - [Where the time goes](where-the-time-goes.md): a profile of late answers on 400 sites
 - [Routine events on real sites](routine-events.md)
+- [Release 0.5 at the full load](release-at-full-load.md)
 - [Release 0.5 at the full load](release-at-full-load.md)
 
 ## Reviews and promise checks
@@ -300,7 +302,6 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A ranking kept obsolete time zone rules](bugs/obsolete-time-zone-rules.md)
 - [A running site kept the old rules of a time zone](bugs/running-site-keeps-old-zone-rules.md)
 - [A site stayed flagged for up to 4.5 s after a pause](bugs/site-flagged-after-its-pause.md)
-- A slow clock moved an earlier retirement back, and a backfill hid the site: `bugs/slow-clock-redated-a-retirement.md`
 - [The stale flag could be late when a site's clock gained](bugs/stale-flag-was-late-under-drift.md)
 - [Wrong event times lost their flag when their process ended](bugs/unconfirmed-times-of-an-ended-process.md)
 - [A window without a reporting site kept its events for ever](bugs/unreported-window-never-expires.md)

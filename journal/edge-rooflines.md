@@ -3,7 +3,7 @@
 ## Against d948698
 
 7b2971b alternated with d948698, three times each, on a 32-core AMD EPYC VM with nothing else. Each run had six benchmarks side by side on
-four to seven cores each, and five for d948698, which has one ranking. [The figures of 0.4](performance-of-0.4.md#at-the-edge) has the commands.
+four to seven cores each, and five for d948698, which has one ranking. [The figures of 0.4](performance-of-0.4.md#at-the-edge) have the commands.
 Every ranking was exact.
 
 | Measure | d948698 | 7b2971b | Target |

@@ -113,7 +113,7 @@ Every ranking of 2d92a74 was exact. A timeout of 135 s ended three single-use ru
 | 10 lines | 2.5, 2.4, 2.7 | 2.7, 2.7, 2.4 | 1.8, 1.7, 1.7 | |
 
 In `benchmarks/peers`, 15f7ca6 had 422 to 459 thousand lines a CPU-second, and 2d92a74 has 511 to 534.
-[The figures of 0.4](performance-of-0.4.md#peers) has the peers of the same runs.
+[The figures of 0.4](performance-of-0.4.md#peers) have the peers of the same runs.
 
 ## The distance to the roofline
 

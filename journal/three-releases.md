@@ -9,7 +9,7 @@ side, on their own cores and one disk. No run is left out. Every answer that was
 ```sh
 bin/edgetopk cluster --sites 12 --data-dir DIR &
 bin/edgetopk load --cluster DIR --seed 8317 --rate 50000 --duration 135s --warmup 60s --output json --workload drifting
-# For six rankings, first create the five of loadtools/timeline.py, and use: --workload cdn --records
+# For six rankings, first create the five of benchmarks/load/timeline.py, and use: --workload cdn --records
 ```
 
 Each cluster had its own network namespace, with an MTU of 1,500 and no delay or loss, and 10 cores (12 with six rankings) for its nodes and `load`. An nftables counter on the link ports gave the IP bytes, both
