@@ -64,5 +64,22 @@ With `--single-use-share 0.1 --cdn`, before the option for `ship`:
 | Merges and the index of locators | 9, 10, 12 | 12, 11, 17 | 13, 13, 20 |
 | Collector | 5, 4, 5 | 13, 7, 12 | 9, 18, 18 |
 
-**The site is still about a tenth dearer with six rankings,** and no part has most of that. The collector's share is the price of short pauses. The site allocates 50 MB/s, of which the growth of a
+In these runs the site was about a tenth dearer, and no part had most of that. The final runs below did not repeat it. The collector's share is the price of short pauses. The site allocates 50 MB/s, of which the growth of a
 batch's columns is two fifths. Sizing them from the body's length is the next step, and needs a change of the requests' memory accounting.
+
+## Result
+
+0a2d1851 against 0.4.0, in six pairs that each ran side by side on six cores a cluster. Every ranking was exact.
+
+| `ship` and site | 0.4.0 | Median | 0a2d1851 | Median |
+|---|---|---|---|---|
+| `default` | 243, 290, 270, 233, 280, 266 | 268 | 284, 281, 281, 249, 307, 285 | 283 |
+| Of which `ship` | 73, 78, 76, 72, 83, 79 | 77 | 81, 83, 81, 76, 89, 83 | 82 |
+| `default`, without the optimizing compilers | 212, 225, 217, 202, 224, 223 | 220 | 210, 228, 213, 195, 239, 214 | 214 |
+| `default`, one more cluster that alternated between the versions | 267, 279, 280 | 279 | 309, 258, 282 | 282 |
+| Six rankings | 428, 504, 472, 408, 779, 455 | 464 | 438, 497, 467, 411, 511, 439 | 453 |
+
+In the run with 779, the store's background threads took 287.
+
+**In a shipper's first minute, `default` still costs 5% more than in 0.4.0,** down from 18%. The median lies within the range of 0.4.0, but five of the six pairs have the same sign.
+The difference is the work of the optimizing compilers, which should end. No later interval was measured.
