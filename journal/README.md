@@ -138,6 +138,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Fault simulator](simulator.md)
 - [Simulating the features together](simulating-combined-features.md)
 - [Catching rare planted bugs without pinned seeds](seeds-of-planted-bugs.md)
+- [Seeds 1,601 to 12,000 before release 0.5](seeds-of-0.5.md)
 - [Fault tests on real processes and on separate machines](process-fault-tests.md)
 - [Seeded streams with random access](workload-generator.md)
 - [One answer checker, and what could not be one](one-answer-checker.md)
@@ -197,6 +198,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [Sites hold their cuts after the planner has stopped](bugs/held-cut-outlasts-the-planner.md)
 - [Rankings with a large k exhausted a coordinator's heap](bugs/large-k-exhausts-coordinator-heap.md)
 - [Idle sites got a plan in every tick near the limit on entries](bugs/plans-alternated-at-rest.md)
+- [Stale sites in a later period blocked a calendar ranking](bugs/sites-in-a-later-period-block-the-ranking.md)
 - [A ranking is blocked again seconds after a burst on a slow link](bugs/ranking-blocked-again-after-burst.md)
 - [A ranking says `resolving` at the end of a block at the limit on entries](bugs/resolving-ends-a-block-at-the-limit.md)
 - [Resolution rounds repeated without end while no site had events](bugs/rounds-repeat-at-rest.md)

@@ -17,6 +17,8 @@ Build `da3b0ddb`, `cdn-crowd --records`, seed 10501, batches of 100 ms, `--memor
 Round trips were 80 ms (160 sites), 180 ms (192) and 300 ms (48), with 1% loss each way and an MTU of 1,500. The three replicas had 8 cores. The host took 47% and 32% of two site VMs' CPU time, 12 to 13% of three more,
 and at most 2% of a leader's after the upgrade. Those VMs are in the figures. The script was `benchmarks/load/routine-events` with other times and with the steps of the upgrade.
 
+**All 3,980 versions of the first run and all 57,410 of the second matched a recount** of 8.6 and 102.4 billion events, and no promise was broken. The second took 23 to 51 minutes for each ranking, on 8 cores.
+
 **The first run** starts empty on 0.5, with `default` and an hourly ranking.
 
 | Second | Event | Median site, s | Last site, s | Sites over 2 s | At 15,000 events/s | 0.4.0, last site |
@@ -63,6 +65,7 @@ The column of 0.4.0 is from its own runs, on other VMs, and its creation was at 
 - **Single sites are late without an event.** In the 547 s without a fault or a new hour, 28 of 977,000 sampled batches were over 2 s, at eight sites on five VMs. 25 of them came while records were retained. They were not traced.
 - **Failovers** met 2 s at every site in five of eleven faults, and 2.4 s in seven. The late ones are late at the median site too, so the new leader is the bottleneck, not a link. The first kill met the end of the 10% loss.
 - **A site's upgrade** interrupted its acknowledgements for 6.5 s at the median, 11 s at the 90th percentile and 25 s at most, without `edgetopk cds`.
+- **WAN.** A site sent 430 to 450 IP bytes/s and 1.3 to 1.4 messages/s from 720 to 960 s, about 1,000 in the minutes of the new hour and its closing, and 1,300 to 1,550 in those of the failovers.
 - **Costs.** With seven rankings a site took 0.50 to 0.58 core and 1.6 GB, and 0.7 to 0.8 core while it retained records. A settled leader took 0.53 to 0.77 core and 720 to 950 MB. That of 0.4.0 had 1.4 GB in its first minute.
   Acknowledgements of 20,000 lines had a p99 of 70 to 100 ms and a p99.9 of 110 to 180 ms, and 130 and 280 ms during the queries.
 
@@ -90,7 +93,8 @@ One reader followed one replica, and polled every 3 s instead of every 250 ms. *
 | At the end | In samples 20 s apart at most 28 were proved, and 18 had ever been live | Those four were 7 to 9 s late. `heavy` and `errors` stayed blocked |
 | The leader's kill | At 190 s. Pauses had already caused three elections | At 170 s: 13.5 s for `default`, and the replica served reads again 42 s after its start |
 | Leader | 4.3 to 5.1 cores, 6.7 GB, 17 million entries | 4.0 to 4.7 cores, 5.3 GB, 10.8 million entries |
-| A site | 0.24 core | 0.04 core |
+| A site | 0.24 core, and 9,200 IP bytes/s | 0.04 core, and 1,500 IP bytes/s |
+| Recount | All 17,170 versions matched | None of 2,522 versions had a wrong ranking, bound or flag. **The check failed**, because the last answers were blocked and so lacked events. It lists only ten such cases, all of `errors` |
 
 *Wrong guess:* that [modelled sites](overloaded-leader.md) stand for real ones at these sizes. Those sample a fixed number of popular objects at 60,000 events/s, on counts that have an age, and became live in 39 and 107 s. At 2,000 events/s a site's counts are
 small and tied for minutes, so it reports many keys and locators that change in every tick. `errors` then has 10 events/s a site. So the runs differ in rate as well as in kind, and I could not separate the two: 4,000 real sites at the design rate need about 3,000 cores.
