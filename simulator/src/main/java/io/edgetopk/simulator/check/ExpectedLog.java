@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Every batch that was ever offered to one site, at the position that it must get.
@@ -310,8 +311,17 @@ public final class ExpectedLog {
 
     /** Returns the latest time that the site gave to a batch before the position {@code first}, or 0. */
     long getMaxBatchTimeMsBefore(long first, long watermark) {
+        return getMaxBatchTimeMs(watermark, batch -> batch.watermark < first);
+    }
+
+    /** As {@link #getMaxBatchTimeMsBefore}, with the batch that has the position {@code first}. */
+    long getMaxBatchTimeMsUpTo(long first, long watermark) {
+        return getMaxBatchTimeMs(watermark, batch -> batch.getFirst() <= first);
+    }
+
+    private long getMaxBatchTimeMs(long watermark, Predicate<Batch> isInPrefix) {
         return branches.get(findBatch(watermark).branchId).batches().stream()
-                .takeWhile(batch -> batch.watermark < first)
+                .takeWhile(isInPrefix)
                 .mapToLong(batch -> batch.timeMs)
                 .reduce(0, Math::max);
     }
