@@ -127,7 +127,7 @@ So the busy machine was not the cause of [that miss](retained-records.md#the-bot
 
 ## 10,000 sites with six rankings
 
-One run of 0.5.0, with the modelled sites and all three replicas on the one VM, and `EDGETOPK_JAVA_OPTS="-XX:ActiveProcessorCount=16 -Xmx12g"`:
+0.5.0, with the modelled sites and all three replicas on the one VM, and `EDGETOPK_JAVA_OPTS="-XX:ActiveProcessorCount=16 -Xmx12g"`:
 
 ```sh
 benchmarks/coordinator --dir DIR --sites 10000 --cdn --modelled-objects 1500 --processes 4 --threads 8 --summary --reads 100 --seed 8317 --seconds 15 steady,steady
@@ -148,3 +148,32 @@ benchmarks/coordinator --dir DIR --sites 10000 --cdn --modelled-objects 1500 --p
 The first failures were handshakes: 2,064 timed out at the three replicas, and their retries succeeded. The lasting one is that five rankings stayed blocked, also after the entries had levelled off. The samples lack the
 reason. The leader kept its term, and used 5 of its 16 cores. By then the sites' heaps had nearly filled the VM's 128 GiB, so this run cannot separate the coordinator's limit from that of its load. The limit of open files was 20,000, half of what
 the manual asks for.
+
+A second run recorded the reasons, and limited each of the sites' heaps to 18% of the memory. It was never all live either. `clients` alternated between live and degraded from about second 100, and `heavy` from about 180.
+The other four were blocked as `resolving`, with sites such as s1 still sending counts. `default` and `hour` left that state after about 270 and 240 s, as degraded. `hot` and `errors` were still in it at the end. No ranking reached `state_limit`. The entries
+levelled off at 17 to 18 million, the tick was 1.5 to 3.25 s, and only 28 rounds had run. The leader took 4.1 to 5.8 cores and 5.5 GB, and the sites 104 GB. So the start's resolution is what does not finish. Whether
+the leader or the modelled sites slow it is not known.
+
+## 10% loss on short links
+
+One run each of 0.5.0, side by side on 16 cores each, with 24 real sites at 20,000 events/s. All 6,254 and 6,995 versions matched a recount.
+
+```sh
+loadtools/routine-events local DIR --sites 24 --round-trip-ms 80 --loss 1 --high-loss 10 --seed 8317    # and with --loss 10
+```
+
+| Longest delay at any site, s (2) | 1% loss, and 10% for 25 s | 10% throughout |
+|---|---|---|
+| Those 25 s | 1.33 | 1.23 |
+| The three steady phases | 1.19 to 1.40 | 1.16 to 1.33 |
+| The first events | **2.22** | **3.57** |
+| A new hour; a period is closed | **2.05**; 1.38 | 1.60; 1.38 |
+| Five rankings are created: the others; their own answers (3) | 1.61; **3.32** | 1.95; **3.07** |
+| Three sites are lost: the current view; they return (3) | **2.07**; 1.71 | **2.02**; 2.51 |
+| The leader is killed, five times | 1.25 to 1.29 | 1.52 to 1.91 |
+| It is paused, five times | 1.46 to 1.61 | 1.55, 1.73, 1.78, **2.56, 3.18** |
+| A replica returns | 1.23 to 1.29 | 1.28 to 1.31 |
+| A flash crowd | 1.31 | 1.40 |
+| IP bytes/s of a site, over the whole run | 1,632 | 2,363 |
+
+Loss alone stays within the target. With a start or a paused leader it does not.
