@@ -65,3 +65,6 @@ One run each of `0ba1eea8`'s protocol, in the same set-up. [The manual](../docs/
 - At 4,000 x 6 the delay was 1.9 to 2.9 s in ten of thirteen intervals of 5 s, and 3.9 to 4.5 s in three, while the host took a fifth of the leader's time. It took up to 30% of the second leader's. The killed
   replica was still catching up 28 s after its start.
 - At 400 x 100 the tick stayed at 1 s in most samples, and the failover fell from 38 s to 6.8. The rankings needed 590 rounds to become live, and about ten plans a second afterwards. The delays were not traced.
+
+The figures of these two runs were: at 4,000 x 6, all live after 39 s, a kill of 9.4 s and 3.5 to 8.2 s for 40 s more, 3 to 4 cores and 2.3 GB; at 400 x 100, all live after 107 s, then 2.1 to 6.8 s, 3.4 to 5.1 cores and 3.2 GB.
+[With real sites](release-at-full-load.md#beyond-the-design-load-with-real-sites) neither size became live.

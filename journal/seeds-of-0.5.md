@@ -27,3 +27,9 @@ The sweep ran before those fixes, which change some runs with clock steps, and w
 | 2853 | Checker | A period that a wrong clock had delayed closed 0.19 s before the deadline, and the leader stores closed answers every 0.25 s | Corrected: one more pass, only if the ledger has the answer |
 
 Seeds 2853 and 4394 first looked like lost final answers. Both periods close, and their answers equal the recount.
+
+## A check that was restored after the sweep
+
+The sweep lacked the check that a backfill lowers a first position only while earlier batches can be in its interval. With it, seed 10356 failed: a site lowered that position by one block whose events were 3.45 s older than the creation.
+*Wrong guesses:* that its batches were mistimed, and that a clock's correction had widened its bound. Both values were 0. A block's header bounds the earlier times by the log's bound when the block is saved, and that site had
+restarted between the two blocks. The counts were exact. The check now includes the time of the batch that starts the range.
