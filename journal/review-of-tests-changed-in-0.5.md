@@ -68,3 +68,9 @@ Both of the last fixes of the product do what they state:
 |---|---|
 | 88cb910b, `SiteRegistry` | A date can only be later than before, which adds flags. A retirement under a clock that is ahead now passes that date to `lost_before` of a later reset too. Queries and final answers can then be `degraded` until the true time has reached it. A second reset before then has an earlier date, so `LifecycleRecovery` would not repeat it after a restore of a backup from between the two. A reset under such a clock had that effect already. No test was found for either |
 | c27256b4, `RankingPlanner` | The new condition holds exactly if a site that is not stale has the latest start. Otherwise all sites are planned, and no published proof depends on that choice. It judges a site by the age of its cut, and not by its clock's offset |
+
+## The check of a backfill after seed 10356
+
+By reading alone, 71c0a92a is at least as strict as da3b0ddb, which let `first` fall always, and hides no wrong count: the recount still starts at `first`, and the old check was wrong to omit a batch that `first` divides.
+**The code does not support its explanation**, so the seed's cause is open: `CommitGroup.writeRecords` reads the bound before it logs the next batch's time, and a restart does not raise it; a block's header has that batch's time only if the block starts inside the batch or the log had no times, and a step that ends inside a block keeps its previous bound.
+It is **weaker than necessary**: it includes the batch at `first` even without a restart or a divided batch, and since that batch normally follows the creation, a needless first step of a backfill now passes.
