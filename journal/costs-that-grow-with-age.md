@@ -102,3 +102,36 @@ It ends at the first violation with exit code 1. The code is also 1 if it misses
 - No scan, at most 4 lookups for 100 events, and at most 24 runs.
 - From the second half-hour on, the entries stay within 1.2 times, and only the disk of `default` grows. A shorter run compares its quarters.
 - Except in `small`: every answer within 2 s, no 429, and CPU time and memory within 1.2 times too.
+
+## Two hours with six rankings
+
+`benchmarks/soak cdn` ran on `da3b0ddb`, on eight cores of its own while the rest of the machine was overloaded. The sites had 124,000, 43,000 and 433,000 events/s. For lack of disk space, the two
+small ones had their directories in memory, so only the largest one's syncs were real. All 70,278 versions matched the recount, and the soak reported no miss. It needed about 24 GB, not the 80 that had been estimated.
+
+| events up to | delay, s | events/s | site CPU, ns/event | site MB | all-time disk, MB | other disk, MB | runs | spills | lookups | scans | 429s | WAN B/s a site | coordinator cores | coordinator MB | coordinator disk, MB | entries |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0:05:00 | 1.77 | 555,746 | 2418 | 2065 | 363 | 1325 | 2 | 2 | 3039 | 0 | 0 | 1192 | 1.008 | 402 | 6 | 17150 |
+| 0:10:00 | 1.37 | 601,339 | 2191 | 2094 | 1010 | 2440 | 5 | 5 | 8424 | 0 | 0 | 315 | 0.494 | 404 | 5 | 5055 |
+| 0:15:00 | 1.39 | 599,770 | 2103 | 2076 | 1661 | 3346 | 6 | 4 | 7134 | 0 | 0 | 286 | 0.483 | 405 | 5 | 5062 |
+| 0:20:00 | 1.35 | 598,935 | 2200 | 2106 | 2043 | 4261 | 7 | 5 | 9354 | 0 | 0 | 267 | 0.450 | 406 | 5 | 5226 |
+| 0:25:00 | 1.46 | 600,232 | 2225 | 2102 | 3927 | 5230 | 6 | 4 | 7549 | 0 | 0 | 268 | 0.462 | 411 | 5 | 5231 |
+| 0:30:00 | 1.37 | 599,407 | 2192 | 2122 | 2563 | 6227 | 6 | 6 | 9124 | 0 | 0 | 261 | 0.402 | 416 | 5 | 5211 |
+| 0:35:00 | 1.35 | 599,791 | 1972 | 2077 | 2869 | 7284 | 5 | 5 | 9684 | 0 | 0 | 259 | 0.408 | 421 | 5 | 5341 |
+| 0:40:00 | 1.41 | 603,186 | 2001 | 2136 | 3546 | 8191 | 7 | 4 | 8983 | 0 | 0 | 249 | 0.433 | 425 | 5 | 5344 |
+| 0:45:00 | 1.43 | 600,611 | 2373 | 2137 | 5326 | 9445 | 8 | 4 | 7332 | 0 | 0 | 249 | 0.462 | 430 | 9 | 5318 |
+| 0:50:00 | 1.40 | 601,569 | 1987 | 2127 | 5756 | 10142 | 7 | 5 | 9461 | 0 | 0 | 253 | 0.429 | 435 | 9 | 5252 |
+| 0:55:00 | 1.49 | 598,908 | 2143 | 2123 | 4708 | 11482 | 7 | 5 | 8860 | 0 | 0 | 245 | 0.463 | 435 | 10 | 5196 |
+| 1:00:00 | 1.46 | 600,361 | 1937 | 2133 | 5355 | 12079 | 8 | 4 | 7260 | 0 | 0 | 244 | 0.415 | 436 | 9 | 5210 |
+| 1:05:00 | 1.45 | 599,526 | 2258 | 2122 | 5972 | 12944 | 9 | 5 | 9516 | 0 | 0 | 253 | 0.430 | 436 | 9 | 5224 |
+| 1:10:00 | 1.50 | 599,073 | 2135 | 2152 | 7477 | 12936 | 8 | 5 | 8813 | 0 | 0 | 260 | 0.415 | 436 | 9 | 5208 |
+| 1:15:00 | 1.45 | 599,465 | 2045 | 2200 | 6503 | 12961 | 8 | 5 | 9117 | 0 | 0 | 250 | 0.423 | 437 | 9 | 5197 |
+| 1:15:16 (kill) | 4.99 | 611,991 | 3477 | 1814 | 6206 | 12643 | 6 | 0 | 1861 | 0 | 0 | 714 | 0.613 | 437 | 9 | 5154 |
+| 1:20:00 | 1.51 | 600,353 | 3214 | 2151 | 12040 | 13059 | 9 | 5 | 7343 | 0 | 0 | 255 | 0.445 | 441 | 10 | 5180 |
+| 1:25:00 | 1.47 | 599,390 | 1877 | 2083 | 6794 | 12817 | 6 | 4 | 8427 | 0 | 0 | 253 | 0.399 | 446 | 9 | 5110 |
+| 1:30:00 | 1.52 | 601,249 | 2104 | 2112 | 7425 | 13103 | 7 | 5 | 8797 | 0 | 0 | 255 | 0.437 | 446 | 9 | 5112 |
+| 1:35:00 | 1.49 | 602,049 | 2196 | 2099 | 8712 | 13096 | 8 | 4 | 7336 | 0 | 0 | 249 | 0.457 | 447 | 9 | 5031 |
+| 1:40:00 | 1.45 | 600,227 | 2191 | 2073 | 7892 | 13075 | 7 | 5 | 8357 | 0 | 0 | 245 | 0.439 | 447 | 9 | 5070 |
+| 1:45:00 | 1.43 | 597,452 | 2059 | 2102 | 8382 | 13174 | 7 | 5 | 8866 | 0 | 0 | 251 | 0.458 | 448 | 9 | 5081 |
+| 1:50:00 | 1.48 | 598,149 | 2053 | 2103 | 9024 | 13019 | 8 | 5 | 7387 | 0 | 0 | 246 | 0.421 | 448 | 14 | 5156 |
+| 1:55:00 | 1.51 | 600,855 | 2297 | 2117 | 10473 | 13342 | 9 | 4 | 8642 | 0 | 0 | 249 | 0.471 | 448 | 6 | 5267 |
+| 2:00:00 | 1.48 | 601,013 | 2367 | 2064 | 11132 | 13026 | 8 | 6 | 10899 | 0 | 0 | 248 | 0.449 | 448 | 5 | 5159 |

@@ -74,3 +74,4 @@ Both of the last fixes of the product do what they state:
 By reading alone, 71c0a92a is at least as strict as da3b0ddb, which let `first` fall always, and hides no wrong count: the recount still starts at `first`, and the old check was wrong to omit a batch that `first` divides.
 **The code does not support its explanation**, so the seed's cause is open: `CommitGroup.writeRecords` reads the bound before it logs the next batch's time, and a restart does not raise it; a block's header has that batch's time only if the block starts inside the batch or the log had no times, and a step that ends inside a block keeps its previous bound.
 It is **weaker than necessary**: it includes the batch at `first` even without a restart or a divided batch, and since that batch normally follows the creation, a needless first step of a backfill now passes.
+The check was then narrowed to a divided batch, as this review proposed. Seed 10356 passes with that, which shows its cause.

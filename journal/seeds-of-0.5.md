@@ -30,6 +30,6 @@ Seeds 2853 and 4394 first looked like lost final answers. Both periods close, an
 
 ## A check that was restored after the sweep
 
-The sweep lacked the check that a backfill lowers a first position only while earlier batches can be in its interval. With it, seed 10356 failed: a site lowered that position by one block whose events were 3.45 s older than the creation.
-*Wrong guesses:* that its batches were mistimed, and that a clock's correction had widened its bound. Both values were 0. A block's header bounds the earlier times by the log's bound when the block is saved, and that site had
-restarted between the two blocks. The counts were exact. The check now includes the time of the batch that starts the range.
+The sweep lacked the check that a backfill lowers a first position only while earlier batches can be in its interval. With it, seed 10356 failed: a site lowered that position although the earlier whole batches were 3.45 s older than the creation.
+*Wrong guesses:* that its batches were mistimed; that a clock's correction had widened its bound; and that its restart had, which the review refuted. The position divided a later batch, and the check had left that batch out.
+It now includes a divided batch and no other, as the review proposed, and the seed passes.

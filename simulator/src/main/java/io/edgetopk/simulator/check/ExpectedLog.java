@@ -314,9 +314,9 @@ public final class ExpectedLog {
         return getMaxBatchTimeMs(watermark, batch -> batch.watermark < first);
     }
 
-    /** As {@link #getMaxBatchTimeMsBefore}, with the batch that has the position {@code first}. */
+    /** As {@link #getMaxBatchTimeMsBefore}, with a batch that {@code first} divides. */
     long getMaxBatchTimeMsUpTo(long first, long watermark) {
-        return getMaxBatchTimeMs(watermark, batch -> batch.getFirst() <= first);
+        return getMaxBatchTimeMs(watermark, batch -> batch.getFirst() < first);
     }
 
     private long getMaxBatchTimeMs(long watermark, Predicate<Batch> isInPrefix) {

@@ -470,7 +470,7 @@ public final class RankingInvariants {
 
     /**
      * Returns whether a batch before the positions of {@code site} can be in the backfill's interval, or follow the creation.
-     * The site bounds their times when it saves the next batch, which can be much later, as after a restart.
+     * A batch that the first position divides counts too.
      */
     private boolean needsBackfill(Answer.Site site, long createdAtMs) {
         long priorTimeMs = getExpectedLog(site.id()).getMaxBatchTimeMsUpTo(site.first(), site.watermark());
