@@ -106,7 +106,7 @@ It ends at the first violation with exit code 1. The code is also 1 if it misses
 ## Two hours with six rankings
 
 `benchmarks/soak cdn` ran on `da3b0ddb`, on eight cores of its own while the rest of the machine was overloaded. The sites had 124,000, 43,000 and 433,000 events/s. For lack of disk space, the two
-small ones had their directories in memory, so only the largest one's syncs were real. All 70,278 versions matched the recount, and the soak reported no miss. It needed about 24 GB, not the 80 that had been estimated.
+small ones had their directories in memory, so only the largest one's syncs were real. All 70,278 versions matched the recount, and the soak reported no miss. It needed about 25 GB, not the 80 that had been estimated.
 
 | events up to | delay, s | events/s | site CPU, ns/event | site MB | all-time disk, MB | other disk, MB | runs | spills | lookups | scans | 429s | WAN B/s a site | coordinator cores | coordinator MB | coordinator disk, MB | entries |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
