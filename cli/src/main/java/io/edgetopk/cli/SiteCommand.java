@@ -97,7 +97,11 @@ final class SiteCommand implements Callable<Integer> {
     SiteServerSettings createSettings() throws IOException {
         int linkBytesPerSecond = (int) Math.min((long) linkKilobitsPerSecond * BYTES_PER_KILOBIT, Integer.MAX_VALUE);
         return new SiteServerSettings(
-                new SiteSettings(node.getId(), linkBytesPerSecond, new TreeMap<>(labels)),
+                new SiteSettings(
+                        node.getId(),
+                        linkBytesPerSecond,
+                        new TreeMap<>(labels),
+                        Runtime.getRuntime().maxMemory()),
                 node.getDataDirectory(),
                 StoreSettings.forMemoryLimit(MemoryLimits.chooseLimit(memoryLimitBytes))
                         .withProcessHeap(Runtime.getRuntime()::totalMemory),

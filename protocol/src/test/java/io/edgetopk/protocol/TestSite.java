@@ -44,6 +44,10 @@ final class TestSite implements SiteLog, JournalStore {
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+
+    /** Makes the reads of a tick finish this far apart, as on one core. */
+    long readDelayPerRankingMs;
+
     /** When its TLS certificate was issued. */
     long issuedAtMs = 1;
 
@@ -145,7 +149,8 @@ final class TestSite implements SiteLog, JournalStore {
     /** Returns how long the next read takes. */
     long takeReadDelayMs() {
         String ranking = sealedRankings.poll();
-        return slowRanking == null || slowRanking.equals(ranking) ? readDelayMs : 0;
+        return (slowRanking == null || slowRanking.equals(ranking) ? readDelayMs : 0)
+                + readDelayPerRankingMs * sealedRankings.size();
     }
 
     void add(String key, long count) {

@@ -3,14 +3,19 @@ package io.edgetopk.site;
 import io.edgetopk.files.Directories;
 import io.edgetopk.protocol.site.JournalStore;
 import io.edgetopk.transport.ThreadPools;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +53,7 @@ final class JournalFiles implements JournalStore {
             for (Path file : files.toList()) {
                 String name = file.getFileName().toString();
                 if (name.matches("[0-9]{1,10}") && Long.parseLong(name) <= Integer.MAX_VALUE) {
-                    records.put(Integer.valueOf(name), parseRecords(ByteBuffer.wrap(Files.readAllBytes(file))));
+                    records.put(Integer.valueOf(name), listRecords(file));
                 } else if (name.matches("[0-9]+\\.tmp")) {
                     Files.delete(file);
                 }
@@ -114,23 +119,45 @@ final class JournalFiles implements JournalStore {
                 sync ? StandardOpenOption.DSYNC : StandardOpenOption.WRITE);
     }
 
-    /** Stops at the first record that is incomplete or damaged. */
-    private static List<byte[]> parseRecords(ByteBuffer bytes) {
-        List<byte[]> records = new ArrayList<>();
-        while (bytes.remaining() >= HEADER_BYTES) {
-            int length = bytes.getInt();
-            int checksum = bytes.getInt();
-            if (length <= 0 || length > bytes.remaining()) {
-                break;
+    /**
+     * Stops at the first record that is incomplete or damaged. The list reads each record on demand, because the journals of all
+     * rankings can exceed the heap.
+     */
+    private static List<byte[]> listRecords(Path file) throws IOException {
+        LongArrayList offsets = LongArrayList.of(0);
+        try (var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            for (long size = Files.size(file); size - offsets.topLong() >= HEADER_BYTES; ) {
+                int length = input.readInt();
+                int checksum = input.readInt();
+                long end = offsets.topLong() + HEADER_BYTES + length;
+                if (length <= 0 || end > size || computeChecksum(input.readNBytes(length)) != checksum) {
+                    break;
+                }
+                offsets.add(end);
             }
-            byte[] record = new byte[length];
-            bytes.get(record);
-            if (computeChecksum(record) != checksum) {
-                break;
-            }
-            records.add(record);
         }
-        return records;
+        return new AbstractList<>() {
+            @Override
+            public int size() {
+                return offsets.size() - 1;
+            }
+
+            @Override
+            public byte[] get(int index) {
+                return readRecord(file, offsets.getLong(index) + HEADER_BYTES, offsets.getLong(index + 1));
+            }
+        };
+    }
+
+    private static byte[] readRecord(Path file, long start, long end) {
+        byte[] record = new byte[(int) (end - start)];
+        try (var input = new RandomAccessFile(file.toFile(), "r")) {
+            input.seek(start);
+            input.readFully(record);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + file + " a second time", e);
+        }
+        return record;
     }
 
     private static int computeChecksum(byte[] record) {

@@ -6,7 +6,6 @@ import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.certificate.Certificate;
 import io.edgetopk.protocol.certificate.CertificateCodec;
 import io.edgetopk.protocol.certificate.DiffCodec;
-import io.edgetopk.protocol.certificate.PlanCodec;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.codec.MalformedDataException;
@@ -58,27 +57,29 @@ final class CertificateJournal {
         this.rankingId = rankingId;
     }
 
-    /** Gives {@code stream} the certificates of {@code records}, from the last checkpoint to the first report that this build cannot read. */
+    /**
+     * Gives {@code stream} the certificates of {@code records}, from the last checkpoint to the first report that this build cannot
+     * read. It holds one record at a time.
+     */
     static void restore(List<byte[]> records, CertificateStream stream) {
         try {
             Map<Key, Long> offsets = new HashMap<>();
             Checkpoint checkpoint = null;
-            List<BitReader> reports = new ArrayList<>();
-            for (byte[] record : records) {
-                var reader = new BitReader(record);
+            int firstReportIndex = 0;
+            for (int index = 0; index < records.size(); index++) {
+                var reader = new BitReader(records.get(index));
                 if (checkpoint == null || reader.readBoolean()) {
                     checkpoint = readCheckpoint(reader, offsets);
-                    reports.clear();
-                } else {
-                    reports.add(reader);
+                    firstReportIndex = index + 1;
                 }
             }
             if (checkpoint != null) {
-                SiteCertificate certificate = checkpoint.withOffsets(offsets);
-                stream.restore(checkpoint.sequence(), certificate);
-                for (BitReader report : reports) {
-                    certificate = readReport(report, certificate);
-                    stream.append(certificate);
+                stream.restore(checkpoint.sequence(), checkpoint.withOffsets(offsets));
+                for (byte[] record : records.subList(firstReportIndex, records.size())) {
+                    var reader = new BitReader(record);
+                    reader.readBoolean();
+                    ReportStep step = ReportStep.read(reader);
+                    stream.append(step.applyTo(stream.getLatest()), step);
                 }
             }
         } catch (MalformedDataException expected) {
@@ -95,8 +96,7 @@ final class CertificateJournal {
         }
         BitWriter report = new BitWriter();
         report.writeBoolean(/* value= */ false);
-        report.writeList(plans, plan -> plan.write(report, report::writeKey));
-        result.payload().write(report, report::writeKey);
+        new ReportStep(plans, result.payload()).write(report);
         // Entries are sent again in seconds, but offsets can take minutes, so they must survive a loss of power.
         Mode mode = base.offsets().getKeyCount() > 0 ? Mode.APPEND_AND_SYNC : Mode.APPEND;
         List<byte[]> records = new ArrayList<>();
@@ -155,12 +155,5 @@ final class CertificateJournal {
         return offsets.entrySet().stream()
                 .map(offset -> new KeyCount(offset.getKey(), offset.getValue()))
                 .toList();
-    }
-
-    private static SiteCertificate readReport(BitReader reader, SiteCertificate base) {
-        List<Payload> plans = reader.readList(() -> Payload.read(reader, reader::readKey));
-        Payload diff = Payload.read(reader, reader::readKey);
-        Certificate adopted = PlanCodec.adopt(base.certificate(), plans);
-        return base.apply(DiffCodec.decode(List.of(adopted), diff).get(0));
     }
 }

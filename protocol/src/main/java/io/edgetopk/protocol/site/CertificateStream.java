@@ -7,30 +7,27 @@ import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates that a site has sent recently. Reports are not acknowledged, so a new session starts from whichever
  * of them the coordinator committed last.
  */
 final class CertificateStream {
-    /** Covers the reports that an election or a TCP timeout can lose. After a longer gap the site sends all keys. */
-    private static final int HISTORY_LENGTH = 32;
-
-    /** Large certificates shorten the history, which bounds its memory to about 50 MB. */
-    private static final int MAX_HISTORY_ENTRIES = 1_000_000;
-
     /** Two ticks, each with a round. */
     private static final int COPY_COUNT = 4;
 
-    private final Deque<SiteCertificate> history = new ArrayDeque<>();
+    private final CertificateHistory history = new CertificateHistory();
+    private final CertificateMemory memory;
 
     /** Those of the last certificates in the history. */
     private final Deque<ReportCopy> copies = new ArrayDeque<>();
 
     private StreamId id;
-    private long sequence;
 
-    CertificateStream(long incarnationId) {
+    CertificateStream(long incarnationId, CertificateMemory memory) {
+        this.memory = memory;
+        memory.addHistory(history);
         id = new StreamId(incarnationId, 0);
     }
 
@@ -39,23 +36,22 @@ final class CertificateStream {
     }
 
     SiteCertificate getLatest() {
-        return history.isEmpty() ? SiteCertificate.EMPTY : history.getLast();
+        return history.getLatest();
     }
 
     long getSequence() {
-        return sequence;
+        return history.getSequence();
     }
 
     /** Continues the stream of an earlier process from its certificate {@code restoredSequence}. */
     void restore(long restoredSequence, SiteCertificate certificate) {
         id = new StreamId(id.incarnationId(), StreamId.RESTORED_NUMBER);
-        sequence = restoredSequence;
-        history.add(certificate);
+        history.restore(restoredSequence, certificate);
     }
 
     /** Returns the copies of all certificates after {@code baseSequence}, or none if one is not kept. */
     List<ReportCopy> listCopiesAfter(long baseSequence) {
-        return baseSequence < sequence - copies.size()
+        return baseSequence < getSequence() - copies.size()
                 ? List.of()
                 : copies.stream().filter(copy -> copy.sequence() > baseSequence).toList();
     }
@@ -63,38 +59,24 @@ final class CertificateStream {
     /** Appends the certificate of {@code result}, which has adopted {@code plans}, and keeps a copy of its report. */
     void appendReport(int rankingId, List<Payload> plans, CertificateBuilder.Result result) {
         int baseDigest = CertificateCodec.computeDigest(getLatest().certificate());
-        append(result.certificate());
-        copies.addLast(new ReportCopy(rankingId, id.number(), sequence, baseDigest, plans, result.payload()));
+        append(result.certificate(), new ReportStep(plans, result.payload()));
+        copies.addLast(new ReportCopy(rankingId, id.number(), getSequence(), baseDigest, plans, result.payload()));
         if (copies.size() > COPY_COUNT) {
             copies.removeFirst();
         }
     }
 
-    void append(SiteCertificate certificate) {
-        sequence++;
-        history.addLast(certificate);
-        while (history.size() > HISTORY_LENGTH
-                || (history.size() > 1
-                        && history.stream()
-                                        .mapToLong(old ->
-                                                old.certificate().entries().size())
-                                        .sum()
-                                > MAX_HISTORY_ENTRIES)) {
-            history.removeFirst();
-        }
+    /** See {@link CertificateHistory#append}. */
+    void append(SiteCertificate certificate, @Nullable ReportStep step) {
+        history.append(certificate, step);
+        memory.shrinkHistories();
     }
 
     /** Makes certificate {@code baseSequence} the latest. If that is impossible, starts a new stream and returns false. */
     boolean rewindTo(long baseSequence, int baseDigest) {
         copies.removeIf(copy -> copy.sequence() > baseSequence);
-        while (sequence > baseSequence && !history.isEmpty()) {
-            history.removeLast();
-            sequence--;
-        }
-        if (history.isEmpty()) {
-            sequence = 0;
-        }
-        if (sequence == baseSequence
+        history.rewindTo(baseSequence);
+        if (getSequence() == baseSequence
                 && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
         }
@@ -106,6 +88,10 @@ final class CertificateStream {
         id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
         copies.clear();
-        sequence = 0;
+    }
+
+    /** Leaves the memory to the other rankings. */
+    void delete() {
+        memory.removeHistory(history);
     }
 }

@@ -6,6 +6,6 @@ import java.util.List;
 public record ImportedCertificates(long firstSequence, List<SiteCertificate> certificates) {
     void restoreInto(CertificateStream stream) {
         stream.restore(firstSequence, certificates.get(0));
-        certificates.stream().skip(1).forEach(stream::append);
+        certificates.stream().skip(1).forEach(certificate -> stream.append(certificate, null));
     }
 }

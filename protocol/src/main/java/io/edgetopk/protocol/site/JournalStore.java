@@ -28,7 +28,7 @@ public interface JournalStore {
         REPLACE
     }
 
-    /** Returns the records that are intact, by ranking id. */
+    /** Returns the records that are intact, by ranking id. A list may read each element on demand, until the next write. */
     Map<Integer, List<byte[]>> readRecords();
 
     /** Returns false if the write has failed, after which nothing may be appended until the list is replaced. */

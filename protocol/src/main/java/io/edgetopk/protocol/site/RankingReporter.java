@@ -266,6 +266,7 @@ final class RankingReporter {
 
     void handleBuilt(CertificateRequest request, CertificateBuilder.Result result, long nowMs) {
         stream.isBusy = false;
+        long partStartedAtMs = startedAtMs;
         startedAtMs = Long.MIN_VALUE;
         if (isClosed) {
             return;
@@ -287,7 +288,7 @@ final class RankingReporter {
                                 source.getCoverage().windowStartMs()));
         listener.accept(
                 new ReportPart(
-                        this, sealTick, isAligned, isCutExtra, request.plans().size(), result),
+                        this, sealTick, isAligned, isCutExtra, request.plans().size(), partStartedAtMs, result),
                 nowMs);
     }
 }

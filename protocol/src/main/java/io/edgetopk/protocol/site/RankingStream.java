@@ -11,8 +11,8 @@ final class RankingStream {
     /** True once the ranking's data is deleted, after which a read of its cut may fail. */
     boolean isDeleted;
 
-    RankingStream(long incarnationId, CertificateJournal journal) {
+    RankingStream(long incarnationId, CertificateJournal journal, CertificateMemory memory) {
         this.journal = journal;
-        certificates = new CertificateStream(incarnationId);
+        certificates = new CertificateStream(incarnationId, memory);
     }
 }

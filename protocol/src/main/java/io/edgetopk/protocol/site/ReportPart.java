@@ -17,6 +17,7 @@ record ReportPart(
         boolean isAligned,
         boolean isExtraCut,
         int adoptedPlanCount,
+        long startedAtMs,
         CertificateBuilder.Result result) {
     RecordProjection getProjection() {
         return source.ranking.definition().projection();

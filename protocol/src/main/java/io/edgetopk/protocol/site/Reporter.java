@@ -76,6 +76,9 @@ final class Reporter {
 
     private long frameDeadlineMs = Long.MAX_VALUE;
 
+    /** When the newest content of the next frame was started: a tick or a certificate. */
+    private long contentStartedAtMs = Long.MIN_VALUE;
+
     /** Null until the first tick, which replaces whatever status an earlier session left. */
     private @Nullable StatusChange sentStatus;
 
@@ -201,11 +204,8 @@ final class Reporter {
             startTick(clock.takeDueTick(nowMs), nowMs);
         }
         rankings.values().forEach(ranking -> requestDueCut(ranking, nowMs));
-        boolean isComplete = rankings.values().stream()
-                .allMatch(ranking ->
-                        ranking.getStartedAtMs() <= nowMs - MAX_FRAME_DELAY_MS && nowMs < ranking.getNextDeadlineMs());
         boolean isFrameDue = frameDeadlineMs != Long.MAX_VALUE
-                && (isComplete || nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()));
+                && (nowMs >= Math.min(frameDeadlineMs, clock.getNextTickMs()) || isFrameComplete(nowMs));
         if (isFrameDue || (!isTickUnsent && nowMs >= scheduler.getNextRoutineMs())) {
             Tick tick = Objects.requireNonNull(latestTick);
             sender.sendRoutineParts(
@@ -217,6 +217,7 @@ final class Reporter {
                     link);
             isTickUnsent = false;
             frameDeadlineMs = Long.MAX_VALUE;
+            contentStartedAtMs = Long.MIN_VALUE;
         }
         if (latestTick != null && !isTickUnsent) {
             sender.sendBulkParts(latestTick, nowMs, link);
@@ -235,6 +236,16 @@ final class Reporter {
             ranking.findFreshCut(nowMs).ifPresent(cut -> ranking.counts.startIfIdle(cut, output));
             ranking.counts.takeReplies().forEach(reply -> link.sendMessage(reply, Delivery.URGENT));
         }
+    }
+
+    /**
+     * Returns true if no certificate is worth waiting for. One that was slow before the frame's content was started is not. One
+     * that started with it is, however long both have taken: on a busy core they finish one after the other.
+     */
+    private boolean isFrameComplete(long nowMs) {
+        return rankings.values().stream()
+                .allMatch(ranking -> ranking.getStartedAtMs() <= contentStartedAtMs - MAX_FRAME_DELAY_MS
+                        && nowMs < ranking.getNextDeadlineMs());
     }
 
     private void startTick(Tick tick, long nowMs) {
@@ -259,11 +270,16 @@ final class Reporter {
         latestTick = tick;
         isTickUnsent = true;
         isTickScheduled = isScheduled;
-        frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
+        scheduleFrame(nowMs, nowMs);
     }
 
     private void handleCertificate(ReportPart part, long nowMs) {
         sender.addPart(part);
+        scheduleFrame(part.startedAtMs(), nowMs);
+    }
+
+    private void scheduleFrame(long startedAtMs, long nowMs) {
+        contentStartedAtMs = Math.max(contentStartedAtMs, startedAtMs);
         frameDeadlineMs = Math.min(frameDeadlineMs, nowMs + MAX_FRAME_DELAY_MS);
     }
 

@@ -59,6 +59,7 @@ public final class SiteProtocol implements LinkProtocol {
     private final LeaderLocator locator;
     private final IngestGate gate;
     private final CopyResponder copyResponder;
+    private final CertificateMemory memory;
 
     /** By ranking id. */
     private final SortedMap<Integer, RankingStream> streams = new TreeMap<>();
@@ -84,6 +85,7 @@ public final class SiteProtocol implements LinkProtocol {
         locator = new LeaderLocator(nowMs);
         gate = new IngestGate(settings.siteId(), log);
         copyResponder = new CopyResponder(settings.linkBytesPerSecond());
+        memory = new CertificateMemory(settings.heapBytes());
         retainedCountsIds = log.getRegistration()
                 .map(saved -> saved.findRetainedCountsIds(settings.labels()))
                 .orElse(Set.of());
@@ -474,15 +476,17 @@ public final class SiteProtocol implements LinkProtocol {
 
     private void dropDeletedStreams(RankingCatalog catalog, Output output) {
         streams.forEach((id, stream) -> stream.isDeleted = !catalog.containsId(id));
-        streams.values().stream()
-                .filter(stream -> stream.isDeleted)
-                .forEach(stream -> output.tasks().add(new StoreTask.DeleteJournal(stream)));
+        streams.values().stream().filter(stream -> stream.isDeleted).forEach(stream -> {
+            stream.certificates.delete();
+            output.tasks().add(new StoreTask.DeleteJournal(stream));
+        });
         streams.values().removeIf(stream -> stream.isDeleted);
     }
 
     private RankingStream getStream(int rankingId) {
         return streams.computeIfAbsent(
-                rankingId, id -> new RankingStream(log.getIncarnationId(), new CertificateJournal(journalStore, id)));
+                rankingId,
+                id -> new RankingStream(log.getIncarnationId(), new CertificateJournal(journalStore, id), memory));
     }
 
     /** Rewinds each ranking to its start and adds it to {@code session}. Returns false if one has had to start a new stream. */

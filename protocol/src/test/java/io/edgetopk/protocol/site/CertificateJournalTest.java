@@ -60,7 +60,7 @@ class CertificateJournalTest implements JournalStore {
     }
 
     private void assertRestored() {
-        var stream = new CertificateStream(1);
+        var stream = new CertificateStream(1, new CertificateMemory(1 << 30));
         CertificateJournal.restore(records, stream);
         assertThat(stream.getSequence()).isEqualTo(sequence);
         assertThat(CertificateCodec.computeDigest(stream.getLatest().certificate()))

@@ -1,0 +1,41 @@
+package io.edgetopk.protocol.site;
+
+import io.edgetopk.protocol.HeapShare;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Bounds the heap of the certificates of all rankings of a site together. The largest rankings give way first. */
+final class CertificateMemory {
+    private final long maxHistoryBytes;
+    private final List<CertificateHistory> histories = new ArrayList<>();
+
+    CertificateMemory(long heapBytes) {
+        maxHistoryBytes = HeapShare.CERTIFICATE_HISTORY.computeBytes(heapBytes);
+    }
+
+    void addHistory(CertificateHistory history) {
+        histories.add(history);
+    }
+
+    void removeHistory(CertificateHistory history) {
+        histories.remove(history);
+    }
+
+    long getHistoryBytes() {
+        long bytes = 0;
+        for (CertificateHistory history : histories) {
+            bytes += history.getHeapBytes();
+        }
+        return bytes;
+    }
+
+    /** Call it after a history has grown. */
+    void shrinkHistories() {
+        while (getHistoryBytes() > maxHistoryBytes) {
+            Collections.max(histories, Comparator.comparingLong(CertificateHistory::getHeapBytes))
+                    .shrink();
+        }
+    }
+}
