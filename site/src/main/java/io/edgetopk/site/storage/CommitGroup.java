@@ -4,7 +4,6 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
-import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
 import io.edgetopk.site.storage.dedup.Sender;
 import io.edgetopk.site.storage.dedup.SenderStates;
@@ -15,12 +14,11 @@ import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.retained.BackfillStep;
 import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.site.storage.retained.RetainedBatch;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +49,7 @@ final class CommitGroup implements SenderStates {
 
     // The state as it will be after this group.
     private final Map<Sender, long[]> senderStates = new HashMap<>();
+    private final OffsetFilter offsets = new OffsetFilter();
     private final Map<RankingCounts, Long> totalsByRanking = new HashMap<>();
     private final List<RetainedBatch> retainedBatches = new ArrayList<>();
     private @Nullable BatchTimes batchTimes;
@@ -174,6 +173,7 @@ final class CommitGroup implements SenderStates {
     void clearRecords() {
         records.clear();
         senderStates.clear();
+        offsets.clear();
         totalsByRanking.clear();
         retainedBatches.clear();
         batchTimes = null;
@@ -287,38 +287,13 @@ final class CommitGroup implements SenderStates {
     }
 
     private AppendResult writeNewOffsets(EventBatch batch) throws IOException {
-        var newRecords = new IntArrayList();
-        Map<String, Sender> sourcesByName = new HashMap<>();
-        Map<Sender, CountedOffsets> offsetsBySource = new LinkedHashMap<>();
-        for (int index = 0; index < batch.getEventCount(); index++) {
-            EventBatch.SourceRange range = batch.getSourceRange(index);
-            if (range == null) {
-                newRecords.add(index);
-                continue;
-            }
-            Sender source = sourcesByName.computeIfAbsent(range.source(), Sender::forSource);
-            CountedOffsets offsets = offsetsBySource.get(source);
-            if (offsets == null) {
-                offsets = new CountedOffsets(this, source);
-                offsetsBySource.put(source, offsets);
-            }
-            CountedOffsets.Result result = offsets.addIfNew(range.start(), range.end());
-            if (result == CountedOffsets.Result.UNKNOWN) {
-                return new AppendResult.Refused(
-                        AppendResult.Reason.OFFSET_TOO_OLD,
-                        "offset " + range.start() + " of source " + range.source()
-                                + " may have been counted: release 0.1.0 did not keep its range");
-            } else if (result == CountedOffsets.Result.NEW) {
-                newRecords.add(index);
-            }
+        var repeated = new BitSet();
+        Optional<AppendResult.Refused> refusal = offsets.filterBatch(batch, state.getSenders(), repeated, records);
+        if (refusal.isPresent()) {
+            return refusal.get();
         }
-        for (Map.Entry<Sender, CountedOffsets> entry : offsetsBySource.entrySet()) {
-            for (long[] ranges : entry.getValue().getAddedRanges()) {
-                LogRecords.writeSourceRanges(records, entry.getKey(), ranges);
-                CountedOffsets.addRanges(this, entry.getKey(), ranges);
-            }
-        }
-        return writeRecords(batch, newRecords.toIntArray());
+        repeated.flip(0, batch.getEventCount());
+        return writeRecords(batch, repeated.stream().toArray());
     }
 
     private AppendResult.Saved writeRecords(EventBatch batch, int[] newRecords) {

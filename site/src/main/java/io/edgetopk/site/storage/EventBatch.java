@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.edgetopk.client.api.RankingOutcome;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.site.storage.dedup.Sender;
 import io.edgetopk.site.storage.dedup.StreamRange;
 import io.edgetopk.site.storage.retained.FieldBuffer;
 import io.edgetopk.site.storage.table.KeyColumn;
@@ -190,10 +191,10 @@ public final class EventBatch {
     /**
      * Makes the batch a duplicate if a recent one had {@code bodyFingerprint}. The fingerprint selects one of 1,024
      * internal producers, each of which keeps 32. That bounds the state to 1.2 MB, and a fingerprint is forgotten within
-     * 10,000 later ones with a probability below 10^-7. No HTTP header can hold such a producer's id.
+     * 10,000 later ones with a probability below 10^-7.
      */
     public void setUniqueBody(long bodyFingerprint) {
-        producerId = "\nbody-" + Math.floorMod(bodyFingerprint, BODY_PRODUCER_COUNT);
+        producerId = Sender.BODY_PRODUCER_ID_PREFIX + Math.floorMod(bodyFingerprint, BODY_PRODUCER_COUNT);
         sequence = UNASSIGNED_SEQUENCE;
         fingerprint = bodyFingerprint;
     }

@@ -281,7 +281,7 @@ final class LogRecords {
                 case RANKING_EVENTS, V2_RANKING_EVENTS -> applyRankingEvents(input, type == V2_RANKING_EVENTS);
                 case PRODUCER_BATCH, V1_PRODUCER_BATCH -> applyProducerBatch(input, type == PRODUCER_BATCH);
                 case SOURCE_RANGES ->
-                    CountedOffsets.addRanges(state.getSenders(), readSender(input), input.readVarintArray());
+                    new CountedOffsets(state.getSenders(), readSender(input)).addRanges(input.readVarintArray());
                 case STREAM_STATE -> state.getSenders().putState(readSender(input), input.readVarintArray());
                 case FORMAT_VERSION -> input.readVarint();
                 case INCARNATION -> state.getHistory().addIncarnation(History.Incarnation.readFrom(input));

@@ -10,8 +10,6 @@ import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
-import io.edgetopk.site.storage.run.ColumnSelector;
-import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
@@ -49,8 +47,7 @@ final class StoreState implements Closeable {
         this.hashSeed = hashSeed;
         var hasher = new KeyHasher(hashSeed);
         counts = new Counts(directory, memory, hasher);
-        senders = new SenderTable(
-                new RunSet(directory, SENDER_RUN_PREFIX, (older, newer) -> newer, ColumnSelector.NONE), hasher);
+        senders = new SenderTable(directory, SENDER_RUN_PREFIX, hasher);
     }
 
     long getLogId() {

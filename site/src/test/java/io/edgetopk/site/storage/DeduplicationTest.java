@@ -4,23 +4,14 @@ import static io.edgetopk.site.storage.StoreFixture.DEFAULT_SETTINGS;
 import static io.edgetopk.site.storage.StoreFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.AppendResult.Reason;
 import io.edgetopk.site.storage.AppendResult.Saved;
 import io.edgetopk.site.storage.dedup.CountedOffsets;
 import io.edgetopk.site.storage.dedup.ProducerState;
-import io.edgetopk.site.storage.dedup.Sender;
-import io.edgetopk.site.storage.dedup.SenderTable;
 import io.edgetopk.site.storage.dedup.StreamRange;
 import io.edgetopk.site.storage.dedup.StreamState;
-import io.edgetopk.site.storage.disk.StoreDirectory;
-import io.edgetopk.site.storage.run.ColumnSelector;
-import io.edgetopk.site.storage.run.RunSet;
-import io.edgetopk.site.storage.table.KeyHasher;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -136,33 +127,27 @@ final class DeduplicationTest {
     }
 
     @Test
-    void countedOffsetsMatchABitSet() throws IOException {
-        var random = new SplittableRandom(1);
-        for (int maxOffset : List.of(300, 200_000)) {
-            var states = new SenderTable(
-                    new RunSet(
-                            new StoreDirectory(new MemoryDisk(), Runnable::run),
-                            "",
-                            (older, newer) -> newer,
-                            ColumnSelector.NONE),
-                    new KeyHasher(1));
-            Sender source = Sender.forSource("a.log");
-            var covered = new BitSet();
-            for (int batch = 0; batch < 100; batch++) {
-                var offsets = new CountedOffsets(states, source);
-                for (int i = 0; i <= maxOffset / 100; i++) {
-                    int start = random.nextInt(maxOffset);
-                    // Only the records of one page may overlap.
-                    int end = start + 1 + (maxOffset < CountedOffsets.MAX_RANGES_PER_PAGE ? random.nextInt(4) : 0);
-                    assertThat(offsets.addIfNew(start, end))
-                            .isEqualTo(covered.get(start) ? CountedOffsets.Result.REPEATED : CountedOffsets.Result.NEW);
-                    covered.set(start, covered.get(start) ? start : end);
-                }
-                for (long[] ranges : offsets.getAddedRanges()) {
-                    CountedOffsets.addRanges(states, source, ranges);
-                }
-            }
+    void recentBodiesAreRecognizedAfterOtherSendersHaveMovedThemToDisk() throws IOException {
+        var fixture = new StoreFixture(StoreFixture.createSettings(1000, 1 << 20, 4096));
+        for (int body = 0; body < 10; body++) {
+            fixture.commitGroup(createUniqueBody(1024L * body));
         }
+        for (int source = 0; source < 100; source++) {
+            fixture.commitGroup(createSourceBatch("source-" + source, 0));
+            fixture.finishTasks();
+        }
+        assertThat(fixture.findFile("senders-")).isNotEmpty();
+
+        for (int body = 0; body < 10; body++) {
+            assertThat(fixture.commitGroup(createUniqueBody(1024L * body)))
+                    .containsExactly(new Saved(body + 1, body + 1, true, 0, 0));
+        }
+    }
+
+    private static EventBatch createUniqueBody(long fingerprint) {
+        EventBatch batch = StoreFixture.createBatch(List.of("a"));
+        batch.setUniqueBody(fingerprint);
+        return batch;
     }
 
     private static EventBatch createBatch(String producerId, long sequence, long fingerprint) {

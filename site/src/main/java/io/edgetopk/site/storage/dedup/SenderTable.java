@@ -1,5 +1,8 @@
 package io.edgetopk.site.storage.dedup;
 
+import io.edgetopk.site.storage.disk.StoreDirectory;
+import io.edgetopk.site.storage.run.ColumnSelector;
+import io.edgetopk.site.storage.run.Run;
 import io.edgetopk.site.storage.run.RunCursor;
 import io.edgetopk.site.storage.run.RunEntry;
 import io.edgetopk.site.storage.run.RunKey;
@@ -32,8 +35,8 @@ public final class SenderTable implements SenderStates {
 
     private long usedBytes;
 
-    public SenderTable(RunSet runs, KeyHasher hasher) {
-        this.runs = runs;
+    public SenderTable(StoreDirectory directory, String runPrefix, KeyHasher hasher) {
+        runs = new RunSet(directory, runPrefix, SenderTable::combineStates, ColumnSelector.NONE);
         this.hasher = hasher;
     }
 
@@ -52,11 +55,28 @@ public final class SenderTable implements SenderStates {
     @Override
     public long[] getState(Sender sender) throws IOException {
         long[] state = states.get(sender);
-        if (state == null) {
+        if (state == null || isIncrement(state)) {
             byte[] name = sender.toBytes();
-            state = runs.findValues(runs.getRuns(), List.of(new RunKey(hasher.computeHash(name), name)))[0];
+            List<RunKey> keys = List.of(new RunKey(hasher.computeHash(name), name));
+            List<Run> oldestFirst = runs.getRuns();
+            for (int index = oldestFirst.size() - 1; index >= 0 && (state == null || isIncrement(state)); index--) {
+                long[] older = oldestFirst.get(index).findValues(keys)[0];
+                state = older == null ? state : state == null ? older : combineStates(older, state);
+            }
         }
-        return state == null ? INITIAL_STATE : state;
+        return state == null ? INITIAL_STATE : combineStates(INITIAL_STATE, state);
+    }
+
+    /** Returns true if the whole state of {@code sender} is in memory. */
+    boolean isInMemory(Sender sender) {
+        long[] state = states.get(sender);
+        return state != null && !isIncrement(state);
+    }
+
+    /** Adds an increment to an {@link OffsetPage}, without loading that. */
+    void putIncrement(Sender page, long[] increment) {
+        long[] previous = states.get(page);
+        putState(page, previous == null ? increment : combineStates(previous, increment));
     }
 
     @Override
@@ -86,7 +106,7 @@ public final class SenderTable implements SenderStates {
                     return new RunEntry(
                             hasher.computeHash(name),
                             name,
-                            entry.getKey().isProducer() ? new ProducerState(state).retainLastBatch() : state);
+                            entry.getKey().isSequencedProducer() ? new ProducerState(state).retainLastBatch() : state);
                 })
                 .sorted(RunEntry.ORDER)
                 .iterator();
@@ -103,6 +123,14 @@ public final class SenderTable implements SenderStates {
                 }
             });
         }
+    }
+
+    private static long[] combineStates(long[] older, long[] newer) {
+        return isIncrement(newer) ? OffsetPage.addRanges(older, newer) : newer;
+    }
+
+    private static boolean isIncrement(long[] state) {
+        return state[0] == OffsetPage.INCREMENT;
     }
 
     private static long estimateBytes(Sender sender, long[] state) {
