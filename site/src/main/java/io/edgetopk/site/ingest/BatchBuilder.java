@@ -72,7 +72,7 @@ final class BatchBuilder implements RecordHandler {
         projector = new RecordProjector(active, reader.getRecord(), batch, keyBuffer, !format.isPlainKeys());
         retainedFields = active.retainedFields().isEmpty()
                 ? null
-                : new FieldBuffer(active.retainedFields(), reader.getRecord(), bodyLength);
+                : new FieldBuffer(active.retainedFields(), reader.getRecord(), bodyLength, memoryReserver);
         batch.setRetainedFields(retainedFields);
         otlpTimeIndex = options.isOtlp() ? reader.getEnvelope().findIndex(OtlpLogs.TIME_FIELD) : -1;
         boolean hasEventTimes = format.hasEventTimes() || options.isOtlp();

@@ -53,7 +53,7 @@ final class BlockBuilder {
         return isEmpty() || (position == first + rowCount && rowCount < MAX_ROWS && valueBytes < MAX_VALUE_BYTES);
     }
 
-    /** Adds record {@code index} of {@code batch}, whose values are next in {@code values}. {@link #addStagedRows} must follow the batch's last one. */
+    /** Adds record {@code index} of {@code batch}, whose values are next in {@code values}. {@link #addStagedRows} must follow the last one of each array. */
     void addRow(RetainedBatch batch, int index, ByteReader values) {
         long timeMs = batch.eventTimesMs()[index];
         if (isEmpty()) {

@@ -1,5 +1,10 @@
 package io.edgetopk.site.storage.retained;
 
+import io.edgetopk.protocol.HeapShare;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.transport.ByteArrayPool;
@@ -7,9 +12,9 @@ import java.util.List;
 
 /**
  * The retained fields of one batch's records, copied while it is parsed. Each value is its length plus 1 as a varint, or 0 if it is
- * absent, and then its bytes.
+ * absent, and then its bytes. They are in chunks of whole records, so growing copies at most one record.
  *
- * <p>It never refuses a batch. One whose values exceed a multiple of its body is not retained.
+ * <p>A batch whose values exceed a multiple of its body, or {@link HeapShare#RETAINED_FIELDS}, is not retained.
  */
 public final class FieldBuffer {
     /** Fields can overlap, as {@code key}, {@code target} and {@code path} do. */
@@ -17,17 +22,35 @@ public final class FieldBuffer {
 
     private static final int MAX_LENGTH_BYTES = 5;
 
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    private record Chunk(byte[] bytes, int length) {}
+
     private final List<String> fieldNames;
     private final ParsedRecord record;
     private final int[] indexes;
     private final int initialLength;
     private final long maxLength;
+    private final LongConsumer memoryReserver;
+    private final List<Chunk> fullChunks = new ArrayList<>();
+    private long fullLength;
+    private int capacity;
+
+    // The current chunk.
     private byte[] bytes = {};
     private int length;
     private boolean isOversized;
 
-    /** {@code record} must have been created with all of {@code fieldNames}. */
     public FieldBuffer(List<String> fieldNames, ParsedRecord record, int bodyLength) {
+        this(fieldNames, record, bodyLength, byteCount -> {});
+    }
+
+    /**
+     * {@code record} must have been created with all of {@code fieldNames}.
+     *
+     * @param memoryReserver is told the length of each new chunk, and may throw to refuse it
+     */
+    public FieldBuffer(List<String> fieldNames, ParsedRecord record, int bodyLength, LongConsumer memoryReserver) {
+        this.memoryReserver = memoryReserver;
         this.fieldNames = fieldNames;
         this.record = record;
         indexes = fieldNames.stream().mapToInt(record::findIndex).toArray();
@@ -37,10 +60,14 @@ public final class FieldBuffer {
 
     /** Adds the current content of the record. */
     public void addRecord() {
+        int recordStart = length;
         for (int index : indexes) {
             int valueLength = record.has(index) ? record.getEnd(index) - record.getStart(index) : -1;
-            if (bytes.length - length < valueLength + MAX_LENGTH_BYTES && !tryGrow(valueLength + MAX_LENGTH_BYTES)) {
-                return;
+            if (bytes.length - length < valueLength + MAX_LENGTH_BYTES) {
+                if (!tryStartChunk(recordStart, valueLength + MAX_LENGTH_BYTES)) {
+                    return;
+                }
+                recordStart = 0;
             }
             int prefix = valueLength + 1;
             for (; prefix >= 0x80; prefix >>>= 7) {
@@ -63,28 +90,50 @@ public final class FieldBuffer {
     }
 
     int getCapacity() {
-        return bytes.length;
+        return capacity;
     }
 
-    ByteReader openReader() {
-        return new ByteReader(bytes, 0, length);
+    /** Returns a reader of each chunk. None is empty. */
+    Iterator<ByteReader> openChunks() {
+        return Stream.concat(fullChunks.stream(), Stream.of(new Chunk(bytes, length)))
+                .map(chunk -> new ByteReader(chunk.bytes(), 0, chunk.length()))
+                .iterator();
     }
 
     /** Nothing may read the buffer afterwards. */
     void release() {
+        fullChunks.forEach(chunk -> ByteArrayPool.releaseArray(chunk.bytes()));
+        fullChunks.clear();
         ByteArrayPool.releaseArray(bytes);
         bytes = new byte[0];
         length = 0;
+        capacity = 0;
+        fullLength = 0;
     }
 
-    private boolean tryGrow(int byteCount) {
-        isOversized |= (long) length + byteCount > maxLength;
-        if (!isOversized) {
-            byte[] previous = bytes;
-            bytes = ByteArrayPool.acquireArray(ByteArrayPool.roundLength(Math.max(length + byteCount, initialLength)));
-            System.arraycopy(previous, 0, bytes, 0, length);
-            ByteArrayPool.releaseArray(previous);
+    /** Moves the record from {@code recordStart} on to a new chunk, which has room for {@code byteCount} more. */
+    private boolean tryStartChunk(int recordStart, int byteCount) {
+        if (isOversized || fullLength + length + byteCount > maxLength || capacity >= HeapShare.RETAINED_FIELDS.getBytes()) {
+            isOversized = true;
+            release();
+            return false;
         }
-        return !isOversized;
+        byte[] previous = bytes;
+        int movedLength = length - recordStart;
+        int usualLength = Math.max(initialLength, Math.min(capacity, ByteArrayPool.MAX_LENGTH));
+        int newLength = ByteArrayPool.roundLength(Math.max(movedLength + byteCount, usualLength));
+        int addedCapacity = newLength - (recordStart == 0 ? previous.length : 0);
+        memoryReserver.accept(addedCapacity);
+        capacity += addedCapacity;
+        bytes = ByteArrayPool.acquireArray(newLength);
+        System.arraycopy(previous, recordStart, bytes, 0, movedLength);
+        length = movedLength;
+        if (recordStart == 0) {
+            ByteArrayPool.releaseArray(previous);
+        } else {
+            fullChunks.add(new Chunk(previous, recordStart));
+            fullLength += recordStart;
+        }
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.retained;
 
+import io.edgetopk.protocol.HeapShare;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -31,7 +32,7 @@ final class RecordStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RecordStore.class);
 
     /** About a second of records at 200,000 a second. A larger batch is taken while the queue is empty. */
-    private static final long MAX_QUEUED_BYTES = 48 << 20;
+    private static final long MAX_QUEUED_BYTES = Math.min(48 << 20, HeapShare.RETAINED_FIELDS.getBytes());
 
     // A segment is deleted whole, so each holds a small part of the time and of the size.
     private static final int SEGMENTS_PER_RETENTION = 60;

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.retained;
 
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.ClockOffsets;
@@ -45,17 +46,20 @@ final class SegmentWriter implements Closeable {
     }
 
     void addBatch(RetainedBatch batch) throws IOException {
-        ByteReader values = batch.fields().openReader();
-        int nextRecord = 0;
-        for (int index = 0; index < batch.records().length; index++) {
-            for (; nextRecord < batch.records()[index]; nextRecord++) {
-                block.skipRow(values);
+        Iterator<ByteReader> chunks = batch.fields().openChunks();
+        ByteReader values = chunks.next();
+        for (int index = 0, record = 0; index < batch.records().length; record++) {
+            if (!values.hasRemaining()) {
+                block.addStagedRows();
+                values = chunks.next();
             }
-            if (!block.canAdd(batch.first() + index)) {
+            if (record < batch.records()[index]) {
+                block.skipRow(values);
+                continue;
+            } else if (!block.canAdd(batch.first() + index)) {
                 writeBlockAndSync();
             }
-            block.addRow(batch, index, values);
-            nextRecord++;
+            block.addRow(batch, index++, values);
         }
         block.addStagedRows();
     }
