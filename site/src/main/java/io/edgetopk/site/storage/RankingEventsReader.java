@@ -76,6 +76,7 @@ final class RankingEventsReader {
             targetWeights[targetIndexes.getInt(sequence)] +=
                     hasWeights ? Arrays.stream(weights, start, end).sum() : end - start;
         }
+        buffer.startRecord();
         int[] bufferIndexes = new int[targets.size()];
         Arrays.setAll(bufferIndexes, index -> buffer.addTarget(rankings, targets.get(index), targetWeights[index]));
         for (int sequence = 0, start = 0, end; sequence < sequenceEnds.size(); sequence++, start = end) {

@@ -21,9 +21,8 @@ final class SpillPolicy {
     /** The tables also spill when this fraction of the keys is in no ranking any more, which is how those leave. */
     private static final double DEAD_KEY_FRACTION = 0.25;
 
-    /** Deltas are on the heap, and a spill needs memory for those of two tables and for a transposed copy. */
     private static final long MAX_DELTA_BYTES =
-            Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 6);
+            Counts.computeMaxDeltaBytes(Runtime.getRuntime().maxMemory());
 
     private final StoreSettings settings;
     private final Counts counts;

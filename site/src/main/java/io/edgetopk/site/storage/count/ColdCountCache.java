@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage.count;
 
 import io.edgetopk.protocol.Key;
+import io.edgetopk.protocol.SharedLimit;
 import io.edgetopk.site.storage.run.RunKey;
 import io.edgetopk.site.storage.run.RunSet;
 import java.io.IOException;
@@ -20,6 +21,9 @@ final class ColdCountCache {
 
     private static final long ENTRY_OVERHEAD_BYTES = 176;
 
+    /** Bounds the values that are in memory at once. Those of one key take up to 86 kB. */
+    private static final int KEYS_PER_READ = 256;
+
     /** A key's count in the first {@code spillCount} spills. */
     private record Entry(ColdCount count, long spillCount) {}
 
@@ -31,17 +35,25 @@ final class ColdCountCache {
     private final CountContext context;
     private final RunSet runSet;
     private final Map<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+    private final SharedLimit.Account account;
     private long maxBytes = SPARE_BYTES;
     private long usedBytes;
 
     ColdCountCache(CountContext context, RunSet runSet) {
         this.context = context;
         this.runSet = runSet;
+        account = context.shares().getColdCounts().openAccount();
     }
 
     /** Each tick reads {@code trackedKeys} in the same order, so a smaller cache would evict each before its next use. */
     void ensureCapacity(List<Key> trackedKeys) {
         maxBytes = Math.max(maxBytes, SPARE_BYTES + estimateBytes(trackedKeys));
+        evictEntries();
+    }
+
+    /** Leaves the memory to the other rankings. Any thread may call it. */
+    void close() {
+        account.close();
     }
 
     static long estimateBytes(Collection<Key> keys) {
@@ -75,14 +87,21 @@ final class ColdCountCache {
         }
         long[] counts = new long[keys.size()];
         for (Map.Entry<Long, List<Lookup>> group : lookupsByFirstSpill.entrySet()) {
-            readRuns(view, group.getKey(), group.getValue(), counts);
+            List<Lookup> lookups = group.getValue();
+            lookups.sort(Comparator.comparingInt(lookup -> lookup.runKey().hash()));
+            for (int start = 0; start < lookups.size(); start += KEYS_PER_READ) {
+                readRuns(
+                        view,
+                        group.getKey(),
+                        lookups.subList(start, Math.min(lookups.size(), start + KEYS_PER_READ)),
+                        counts);
+            }
         }
         return counts;
     }
 
     private void readRuns(CountView view, long firstSpill, List<Lookup> lookups, long[] counts) throws IOException {
         context.lookupCount().addAndGet(lookups.size());
-        lookups.sort(Comparator.comparingInt(lookup -> lookup.runKey().hash()));
         long[][] values = runSet.findValues(
                 view.runs().stream()
                         .filter(run -> run.getEndSpill() > firstSpill)
@@ -96,6 +115,7 @@ final class ColdCountCache {
             counts[lookup.index()] = count.getSealed(view.scope());
             putEntry(lookup.key(), new Entry(count, view.spillCount()));
         }
+        evictEntries();
     }
 
     /** Returns false if a merge has joined spills that {@code entry} includes with later ones. */
@@ -107,10 +127,15 @@ final class ColdCountCache {
     private void putEntry(Key key, Entry entry) {
         Entry previous = entries.put(key, entry);
         usedBytes += estimateBytes(key, entry) - (previous == null ? 0 : estimateBytes(key, previous));
-        for (var eldest = entries.entrySet().iterator(); usedBytes > maxBytes; eldest.remove()) {
+    }
+
+    private void evictEntries() {
+        long allowedBytes = usedBytes == 0 ? 0 : Math.min(maxBytes, account.getAllowance());
+        for (var eldest = entries.entrySet().iterator(); usedBytes > allowedBytes; eldest.remove()) {
             Map.Entry<Key, Entry> removed = eldest.next();
             usedBytes -= estimateBytes(removed.getKey(), removed.getValue());
         }
+        account.setUsage(usedBytes);
     }
 
     private static long estimateBytes(Key key, Entry entry) {

@@ -7,4 +7,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What the rankings of one store share. Thread-safe. */
 record CountContext(
-        StoreDirectory directory, PageMemory memory, KeyHasher hasher, AtomicLong lookupCount, AtomicLong scanCount) {}
+        StoreDirectory directory,
+        PageMemory memory,
+        KeyHasher hasher,
+        RankingShares shares,
+        AtomicLong lookupCount,
+        AtomicLong scanCount) {}

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ final class CountReader {
 
     private final CountContext context;
     private final Supplier<CountView> viewOpener;
+    private final IntSupplier k;
     private final ColdCountCache coldCounts;
     private final LargeColdKeys largeColdKeys = new LargeColdKeys();
 
@@ -56,7 +58,13 @@ final class CountReader {
     private long grownEntryCount;
     private int failureCount;
 
-    CountReader(CountContext context, Supplier<CountView> viewOpener, RunSet runs) {
+    /** The most keys in one call of {@link #getTrackedCounts}, at the latest cut and at the one before. */
+    private int trackedKeyCount;
+
+    private int previousTrackedKeyCount;
+
+    CountReader(CountContext context, Supplier<CountView> viewOpener, RunSet runs, IntSupplier k) {
+        this.k = k;
         this.context = context;
         this.viewOpener = viewOpener;
         coldCounts = new ColdCountCache(context, runs);
@@ -66,8 +74,15 @@ final class CountReader {
     long[] getTrackedCounts(CutScope cut, List<Key> keys) {
         return runExclusively(() -> {
             coldCounts.ensureCapacity(keys);
-            return getCounts(cut, keys);
+            long[] counts = getCounts(cut, keys);
+            trackedKeyCount = Math.max(trackedKeyCount, keys.size());
+            return counts;
         });
+    }
+
+    /** Any thread may call it. */
+    void close() {
+        coldCounts.close();
     }
 
     Cut.LargestKeys findLargest(CutScope cut, KeySelection.Query query) {
@@ -78,7 +93,7 @@ final class CountReader {
                 return bounded;
             }
             failureCount++;
-            KeyScan scan = readCut(cut, view -> new KeyScan(view, query));
+            KeyScan scan = readCut(cut, view -> new KeyScan(view, query, getMaxKeptKeys()));
             if (scan.isShort()) {
                 context.scanCount().incrementAndGet();
                 while (!scan.isDone()) {
@@ -170,7 +185,17 @@ final class CountReader {
             runningScan = null;
             scanTask = null;
         }
-        return new LargestKeySearch(query, largeColdKeys.selectKeys(view, query.threshold()), scanTask != null);
+        return new LargestKeySearch(
+                query,
+                largeColdKeys.selectKeys(view, query.threshold(), getMaxKeptKeys()),
+                getMaxKeptKeys(),
+                scanTask != null);
+    }
+
+    /** Returns how many keys a search may keep for later ones. It lets the tracked keys double, whatever the other rankings take. */
+    private int getMaxKeptKeys() {
+        long neededCount = 2L * Math.max(k.getAsInt(), Math.max(trackedKeyCount, previousTrackedKeyCount));
+        return (int) Math.min(Integer.MAX_VALUE, neededCount + context.shares().getMaxExtraKeys());
     }
 
     private Cut.LargestKeys repeatWithLookups(
@@ -233,6 +258,8 @@ final class CountReader {
                 scope = view.scope();
                 grownEntryCount = 0;
                 failureCount = 0;
+                previousTrackedKeyCount = trackedKeyCount;
+                trackedKeyCount = 0;
             }
             for (TableCounts.Update update : view.updates()) {
                 if (update.startsFromZero() || !update.changes().isEmpty()) {

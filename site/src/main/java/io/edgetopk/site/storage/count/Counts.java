@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.count;
 
+import io.edgetopk.protocol.HeapShare;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.site.storage.disk.BackgroundTask;
@@ -36,7 +37,7 @@ public final class Counts implements Closeable {
 
     /** The dictionary and the tables that a running spill reads. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Spill(KeyDictionary keys, int[] retainedIds, List<RankingSpill> rankings) {}
+    record Spill(KeyDictionary keys, int[] retainedIds, long maxRetainedBytes, List<RankingSpill> rankings) {}
 
     private final CountContext context;
     private final Map<Integer, RankingCounts> rankingsByNumber = new LinkedHashMap<>();
@@ -55,12 +56,27 @@ public final class Counts implements Closeable {
     private @Nullable Spill spill;
     private int nextNumber;
     private long usedBytesAtSpill;
+
+    /** The least {@link #getHeapBytes} since a replay has last merged the deltas. */
+    private long mergedHeapBytes;
+
     private boolean hasDeletionSinceSpill;
 
     /** Has no ranking. */
     public Counts(StoreDirectory directory, PageMemory memory, KeyHasher hasher) {
-        context = new CountContext(directory, memory, hasher, new AtomicLong(), new AtomicLong());
+        context = new CountContext(
+                directory,
+                memory,
+                hasher,
+                new RankingShares(Runtime.getRuntime().maxMemory()),
+                new AtomicLong(),
+                new AtomicLong());
         dictionary = new KeyDictionary(memory, hasher);
+    }
+
+    /** Returns the {@link #getHeapBytes} from which the tables must spill. A spill needs memory for two tables and a transposed copy. */
+    public static long computeMaxDeltaBytes(long heapBytes) {
+        return Math.min(512 << 20, HeapShare.DELTAS.computeBytes(heapBytes));
     }
 
     public KeyDictionary getDictionary() {
@@ -94,6 +110,7 @@ public final class Counts implements Closeable {
         buffersByProjection
                 .values()
                 .retainAll(getRankings().stream().map(RankingCounts::getBuffer).toList());
+        context.shares().setRankingCount(rankingsByNumber.size());
         rankingsById.clear();
         getRankings().forEach(ranking -> rankingsById.putIfAbsent(ranking.getRankingId(), ranking));
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
@@ -240,6 +257,7 @@ public final class Counts implements Closeable {
         spill = new Spill(
                 dictionary,
                 retainedIds,
+                context.shares().getMaxRetainedBytes(),
                 getRankings().stream().map(ranking -> ranking.startSpill(next)).toList());
         dictionary = next;
         hasDeletionSinceSpill = false;
@@ -296,6 +314,13 @@ public final class Counts implements Closeable {
         if (eventCount >= maxEventCount) {
             buffersByProjection.values().forEach(ProjectionBuffer::startSort);
         }
+        // Events with many different panes still make small deltas, which the site had merged meanwhile.
+        long maxGrowthBytes = context.shares().getMaxRetainedBytes();
+        mergedHeapBytes = Math.min(mergedHeapBytes, getHeapBytes());
+        if (getHeapBytes() > mergedHeapBytes + maxGrowthBytes) {
+            getRankings().forEach(RankingCounts::mergeDeltasNow);
+            mergedHeapBytes = getHeapBytes();
+        }
     }
 
     public void restoreBuffers() {
@@ -339,9 +364,10 @@ public final class Counts implements Closeable {
 
     RankingCounts addRanking(int number, int rankingId, RankingTotals totals) {
         ProjectionBuffer buffer = buffersByProjection.computeIfAbsent(
-                totals.getDefinition().projection(), unused -> new ProjectionBuffer(context.directory()));
+                totals.getDefinition().projection(), unused -> new ProjectionBuffer(context));
         var ranking = new RankingCounts(context, number, rankingId, totals, dictionary, buffer);
         rankingsByNumber.put(number, ranking);
+        context.shares().setRankingCount(rankingsByNumber.size());
         rankingsById.putIfAbsent(rankingId, ranking);
         return ranking;
     }

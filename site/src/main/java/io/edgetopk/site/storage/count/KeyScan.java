@@ -35,9 +35,12 @@ final class KeyScan {
     /** The most keys that a query examines besides those that it returns. */
     static final int MAX_EXTRA_KEYS = 8192;
 
+    private static final int BYTES_PER_EXTRA_KEY = 128;
+
     private static final long HASH_COUNT = 1L << Integer.SIZE;
 
     private final CutScope scope;
+    private final int extraKeyCount;
     private final long growthEpoch;
     private final long spilledMaxSum;
     private final long runEntryCount;
@@ -63,8 +66,9 @@ final class KeyScan {
     private long coldBound;
     private boolean hasUsefulColdBound;
 
-    /** Records more than {@code query} needs, because its threshold may fall and its limit may rise. */
-    KeyScan(CountView view, KeySelection.Query query) {
+    /** Records more than {@code query} needs, because its threshold may fall and its limit may rise, but at most {@code maxKeptKeys}. */
+    KeyScan(CountView view, KeySelection.Query query, int maxKeptKeys) {
+        extraKeyCount = Math.min(MAX_EXTRA_KEYS, maxKeptKeys);
         scope = view.scope();
         growthEpoch = view.growthEpoch();
         spilledMaxSum = view.spilledMaxSum();
@@ -77,8 +81,8 @@ final class KeyScan {
         recordedThreshold = query.threshold() / 4;
         var recorded = new KeySelection.Query(
                 recordedThreshold,
-                (int) Math.min(Integer.MAX_VALUE, 2L * query.limit() + MAX_EXTRA_KEYS),
-                2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (1 << 20));
+                (int) Math.min(maxKeptKeys, 2L * query.limit() + MAX_EXTRA_KEYS),
+                2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (long) BYTES_PER_EXTRA_KEY * extraKeyCount);
         largest = new KeySelection(recorded);
         largestCold = new CountBuckets(recorded);
         askedCounts = new LargestIds(query.limit(), query.threshold());
@@ -118,7 +122,7 @@ final class KeyScan {
             if (grownKeys == null || change.sign() < 0) {
                 continue;
             }
-            if (grownKeys.size() + change.delta().getEntryCount() > MAX_EXTRA_KEYS) {
+            if (grownKeys.size() + change.delta().getEntryCount() > extraKeyCount) {
                 grownKeys = null;
                 return;
             }

@@ -46,9 +46,10 @@ final class LargeColdKeys {
     }
 
     /** Divides what the unlisted keys leave of {@code threshold} evenly between the runs and the tables. Needs no table. */
-    Selection selectKeys(CountView view, long threshold) throws IOException {
+    Selection selectKeys(CountView view, long threshold, int maxKeyCount) throws IOException {
         LargeCounts bounds = getBounds(view);
-        LargeCounts largest = bounds.retainLargest((bounds.getUnlistedBound() + threshold) / 2, MAX_HASH_COUNT);
+        LargeCounts largest = bounds.retainLargest(
+                (bounds.getUnlistedBound() + threshold) / 2, Math.min(MAX_HASH_COUNT, maxKeyCount));
         Map<RunHash, List<Key>> olderKeys = previousKeys;
         previousKeys = selectedKeys;
         selectedKeys = new HashMap<>();

@@ -32,6 +32,7 @@ final class LargestKeySearch {
 
     private final KeySelection.Query query;
     private final LargeColdKeys.Selection largeColdKeys;
+    private final int extraKeyCount;
     private final boolean isScanRunning;
     private final Map<Key, Long> lookedUpCounts = new HashMap<>();
     private final Set<Key> missingKeys = new LinkedHashSet<>();
@@ -43,7 +44,9 @@ final class LargestKeySearch {
 
     private boolean isBoundTooHigh;
 
-    LargestKeySearch(KeySelection.Query query, LargeColdKeys.Selection largeColdKeys, boolean isScanRunning) {
+    LargestKeySearch(
+            KeySelection.Query query, LargeColdKeys.Selection largeColdKeys, int maxKeptKeys, boolean isScanRunning) {
+        extraKeyCount = Math.min(KeyScan.MAX_EXTRA_KEYS, maxKeptKeys);
         this.query = query;
         this.largeColdKeys = largeColdKeys;
         this.isScanRunning = isScanRunning;
@@ -111,7 +114,7 @@ final class LargestKeySearch {
             coldKeys = scan.listColdKeys(view, coldBound);
         }
         long tableThreshold = Math.max(0, query.threshold() - coldBound) / tables.size();
-        int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + KeyScan.MAX_EXTRA_KEYS);
+        int depth = (int) Math.min(Integer.MAX_VALUE, (long) query.limit() + extraKeyCount);
         long unseenBound = coldBound;
         long candidateCount = coldKeys.size();
         List<Supplier<List<Key>>> candidates = new ArrayList<>(); // Lazy, because the keys can be long.

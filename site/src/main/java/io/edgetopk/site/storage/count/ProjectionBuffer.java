@@ -28,6 +28,7 @@ public final class ProjectionBuffer {
     private record TargetDelta(int targetIndex, Delta delta) {}
 
     private final StoreDirectory directory;
+    private final RankingShares shares;
     private DeltaBuffer buffer = new DeltaBuffer();
 
     /** The one that {@link #runningSort} empties. */
@@ -36,17 +37,27 @@ public final class ProjectionBuffer {
     private @Nullable BackgroundTask<List<TargetDelta>> runningSort;
 
     /** A target is the panes that get the same events. */
-    private final List<List<Pane>> targets = new ArrayList<>();
+    private List<List<Pane>> targets = new ArrayList<>();
 
-    private final Map<List<Pane>, Integer> targetIndexes = new HashMap<>();
+    private Map<List<Pane>, Integer> targetIndexes = new HashMap<>();
+
+    private int targetPaneCount;
 
     /** The {@link CutScope#revision} of the latest event in {@link #buffer}. */
     private long watermark;
 
     private int capacity = DEFAULT_CAPACITY;
 
-    ProjectionBuffer(StoreDirectory directory) {
-        this.directory = directory;
+    ProjectionBuffer(CountContext context) {
+        directory = context.directory();
+        shares = context.shares();
+    }
+
+    /** Call it before the first {@link #addTarget} of a log record. Events with many different panes take far more than their ids. */
+    public void startRecord() {
+        if (targetPaneCount > shares.getMaxBufferedPanes()) {
+            flush();
+        }
     }
 
     /**
@@ -63,6 +74,7 @@ public final class ProjectionBuffer {
         }
         return targetIndexes.computeIfAbsent(target, added -> {
             targets.add(added);
+            targetPaneCount += added.size();
             return targets.size() - 1;
         });
     }
@@ -70,13 +82,15 @@ public final class ProjectionBuffer {
     /** Counts the events from {@code start} to before {@code end}, which cuts include from {@code revision} on. */
     public void addEvents(long revision, int targetIndex, int[] ids, long @Nullable [] weights, int start, int end) {
         watermark = revision;
+        int maxSize = capacity == DEFAULT_CAPACITY ? Math.min(capacity, shares.getMaxBufferedEvents()) : capacity;
         for (int index = start; index < end; ) {
-            int count = Math.min(end - index, capacity - buffer.getSize());
+            // A new ranking can lower the limit below the size.
+            int count = Math.min(end - index, Math.max(1, maxSize - buffer.getSize()));
             buffer.addEvents(targetIndex, ids, weights, index, count);
             index += count;
-            if (buffer.getSize() == capacity && capacity == DEFAULT_CAPACITY) {
+            if (buffer.getSize() >= maxSize && capacity == DEFAULT_CAPACITY) {
                 distributeDeltas(sortEvents(buffer, watermark)); // Another thread would double its cost.
-            } else if (buffer.getSize() == capacity) {
+            } else if (buffer.getSize() >= maxSize) {
                 startSort();
             }
         }
@@ -101,8 +115,9 @@ public final class ProjectionBuffer {
             finishSort(runningSort);
         }
         distributeDeltas(sortEvents(buffer, watermark));
-        targets.clear();
-        targetIndexes.clear();
+        targets = new ArrayList<>();
+        targetIndexes = new HashMap<>();
+        targetPaneCount = 0;
     }
 
     void startSort() {

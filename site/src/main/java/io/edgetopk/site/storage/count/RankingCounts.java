@@ -94,8 +94,14 @@ public final class RankingCounts {
         this.rankingId = rankingId;
         this.totals = totals;
         String prefix = number == 0 ? INITIAL_RUN_PREFIX : RUN_PREFIX + StoreDirectory.formatNumber(number) + "-";
-        runs = new RunSet(context.directory(), prefix, ColdCount::addValues, SpilledPairs::selectValues);
-        reader = new CountReader(context, this::openView, runs);
+        runs = new RunSet(
+                context.directory(),
+                prefix,
+                ColdCount::addValues,
+                SpilledPairs::selectValues,
+                context.shares()::getMaxListedHashes);
+        reader = new CountReader(
+                context, this::openView, runs, () -> totals.getDefinition().k());
         table = new TableCounts(dictionary, context.memory());
     }
 
@@ -419,6 +425,15 @@ public final class RankingCounts {
         }
     }
 
+    /** Merges the deltas that are due on this thread, unless a merge is running. */
+    synchronized void mergeDeltasNow() {
+        if (deltaMerge == null) {
+            var merger = new DeltaMerger();
+            table.listDueMerges(getCutWatermark())
+                    .forEach(part -> table.replaceDeltas(part, merger.mergeDeltas(part.deltas())));
+        }
+    }
+
     /** Returns the first pane that is still needed, which none is once the ranking is deleted. */
     long getFirstNeededPane() {
         return closed ? Long.MAX_VALUE : getWindowStartMs();
@@ -428,6 +443,7 @@ public final class RankingCounts {
     synchronized void closeTables() {
         if (!closed) {
             closed = true;
+            reader.close();
             listTables().forEach(TableCounts::release);
             frozenTable = null;
         }

@@ -15,7 +15,6 @@ import io.edgetopk.site.storage.run.RunSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -34,7 +33,7 @@ public final class RankingTotals {
 
     private RankingDefinition definition;
     private long first;
-    private final NavigableMap<Long, Long> paneTotals = new TreeMap<>();
+    private final PaneTotals paneTotals = new PaneTotals();
     /** The panes of committed merges. Those of another are staged. See {@link CutScope}. */
     private final NavigableSet<Long> mergedPanes = new TreeSet<>();
 
@@ -72,7 +71,7 @@ public final class RankingTotals {
         totals.firstPane = input.readVarint();
         totals.stoppedWatermark = Arrays.stream(input.readVarintArray()).findAny();
         for (int count = input.readVarintAsInt(); count > 0; count--) {
-            totals.paneTotals.put(input.readVarint(), input.readVarint());
+            totals.paneTotals.addWeight(input.readVarint(), input.readVarint());
         }
         Arrays.stream(input.readVarintArray()).forEach(totals.mergedPanes::add);
         totals.mergedLogs.addAll(readMergedLogs(input));
@@ -81,7 +80,7 @@ public final class RankingTotals {
             totals.closedWatermarks.put(input.readVarint(), input.readVarint());
         }
         totals.backfill = formatVersion >= 4 && input.readVarint() != 0 ? BackfillState.readFrom(input) : null;
-        totals.total = totals.sumCountedPanes(totals.paneTotals);
+        totals.total = totals.sumCountedPanes(Long.MIN_VALUE, Long.MAX_VALUE);
         return totals;
     }
 
@@ -111,11 +110,11 @@ public final class RankingTotals {
         output.writeVarint(progress);
         output.writeVarint(firstPane);
         output.writeVarintArray(stoppedWatermark.stream().toArray());
-        output.writeVarint(paneTotals.size());
-        paneTotals.forEach((pane, paneTotal) -> {
-            output.writeVarint(pane);
-            output.writeVarint(paneTotal);
-        });
+        output.writeVarint(paneTotals.getSize());
+        for (int index = 0; index < paneTotals.getSize(); index++) {
+            output.writeVarint(paneTotals.getPaneAt(index));
+            output.writeVarint(paneTotals.getTotalAt(index));
+        }
         output.writeVarintArray(mergedPanes.stream().mapToLong(Long::longValue).toArray());
         writeMergedLogs(output, mergedLogs);
         damage.writeTo(output);
@@ -229,7 +228,7 @@ public final class RankingTotals {
 
     void addWeight(long pane, long weight) {
         if (pane >= firstPane) {
-            paneTotals.merge(pane, weight, Long::sum);
+            paneTotals.addWeight(pane, weight);
         }
         if (!isStaged(pane)) {
             addProgress(weight, pane >= firstPane ? weight : 0);
@@ -260,23 +259,27 @@ public final class RankingTotals {
     }
 
     long getNewestPaneStartMs() {
-        return paneTotals.isEmpty() ? 0 : definition.window().getPaneStartMs(paneTotals.lastKey());
+        return paneTotals.getSize() == 0 ? 0 : definition.window().getPaneStartMs(getNewestPane());
     }
 
     /** Returns 0 for a pane that has no count, has expired or was discarded. */
     long getPaneTotal(long pane) {
-        return paneTotals.getOrDefault(pane, 0L);
+        return paneTotals.getTotal(pane);
     }
 
     /** Returns the total of each pane that a merge has staged. */
     SortedMap<Long, Long> getStagedTotals() {
-        SortedMap<Long, Long> staged = new TreeMap<>(paneTotals);
-        staged.keySet().removeIf(pane -> !isStaged(pane));
+        SortedMap<Long, Long> staged = new TreeMap<>();
+        for (int index = 0; index < paneTotals.getSize(); index++) {
+            if (isStaged(paneTotals.getPaneAt(index))) {
+                staged.put(paneTotals.getPaneAt(index), paneTotals.getTotalAt(index));
+            }
+        }
         return staged;
     }
 
     void discardPane(long pane) {
-        paneTotals.remove(pane);
+        paneTotals.removePanes(pane, pane + 1);
     }
 
     void commitStagedPanes(List<Coverage.MergedLog> logs) {
@@ -303,15 +306,15 @@ public final class RankingTotals {
 
     void expirePanes(long nextFirstPane) {
         firstPane = nextFirstPane;
-        total -= sumCountedPanes(paneTotals.headMap(firstPane));
-        paneTotals.headMap(firstPane).clear();
+        total -= sumCountedPanes(Long.MIN_VALUE, firstPane);
+        paneTotals.removePanes(Long.MIN_VALUE, firstPane);
         mergedPanes.headSet(firstPane).clear();
         closedWatermarks.headMap(firstPane).clear();
     }
 
     /** Returns false for a pane that has no count, has expired or is staged. */
     boolean isCounted(long pane) {
-        return paneTotals.containsKey(pane) && !isStaged(pane);
+        return paneTotals.contains(pane) && !isStaged(pane);
     }
 
     void stopAt(long watermark) {
@@ -340,7 +343,7 @@ public final class RankingTotals {
     private Coverage createLiveCoverage(CutScope scope) {
         Window window = definition.window();
         long startMs = window.isAllTime() ? Coverage.NO_WINDOW : firstPane;
-        long endMs = window.isAllTime() || paneTotals.isEmpty() ? startMs : window.getPaneEndMs(paneTotals.lastKey());
+        long endMs = window.isAllTime() || paneTotals.getSize() == 0 ? startMs : window.getPaneEndMs(getNewestPane());
         boolean hasOverflow = damage.hasOverflowAt(firstPane);
         return new Coverage(
                 // A ranking can be adopted after a group that still waits for a mirror. Both ranges are then empty.
@@ -358,7 +361,7 @@ public final class RankingTotals {
 
     /** Returns which counts a merge of runs must keep. */
     RunSet.Retention createRetention() {
-        LongPredicate isNeeded = Set.copyOf(paneTotals.keySet())::contains;
+        LongPredicate isNeeded = paneTotals.copyPanes();
         return new RunSet.Retention(
                 firstPane,
                 definition.window() instanceof Window.Sliding sliding
@@ -370,7 +373,7 @@ public final class RankingTotals {
     /** Later periods do not show in the progress, so that the certificate is exact without guards. */
     private Coverage createClosingCoverage(CutScope scope, Window.Closing closing) {
         long watermark = closedWatermarks.getOrDefault(closing.startMs(), scope.watermark());
-        long periodTotal = sumCountedPanes(paneTotals.subMap(scope.firstPane(), scope.endPane()));
+        long periodTotal = sumCountedPanes(scope.firstPane(), scope.endPane());
         boolean isReported = scope.firstPane() < scope.endPane();
         long endMs = closing.getEndMs();
         // A fast clock can close the pane before the grace ends. A merge does not transfer its log's closed panes.
@@ -396,11 +399,12 @@ public final class RankingTotals {
         return CutScope.isFromMerge(pane) && !mergedPanes.contains(pane);
     }
 
-    private long sumCountedPanes(Map<Long, Long> panes) {
-        return panes.entrySet().stream()
-                .filter(pane -> !isStaged(pane.getKey()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
+    private long getNewestPane() {
+        return paneTotals.getPaneAt(paneTotals.getSize() - 1);
+    }
+
+    private long sumCountedPanes(long startPane, long endPane) {
+        return paneTotals.sumTotals(startPane, endPane, pane -> !isStaged(pane));
     }
 
     /** The progress restarts at its limit, so that only the total limits a window. */

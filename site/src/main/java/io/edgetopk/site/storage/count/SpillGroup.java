@@ -11,7 +11,10 @@ import io.edgetopk.site.storage.table.HashOrderCursor;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * of all. The first ranking has all of the keys, and every other at least half, as rankings with one key and filter do.
  */
 final class SpillGroup {
+
+    /** Writing a group takes memory for each of its parts, and a lookup decodes a key's counts in all of them. */
+    private static final int MAX_PART_COUNT = 16_384;
 
     private record Candidate(RankingSpill ranking, int idCount) {}
 
@@ -37,6 +43,7 @@ final class SpillGroup {
 
     /** Returns the groups by descending number of keys. It holds one bitmap of ids at a time, however many rankings there are. */
     static List<SpillGroup> createGroups(Counts.Spill spill) {
+        selectRetainingRankings(spill);
         List<Candidate> candidates = new ArrayList<>();
         for (RankingSpill ranking : spill.rankings()) {
             candidates.add(new Candidate(ranking, new SpilledIds(ranking, spill).getCount()));
@@ -105,6 +112,33 @@ final class SpillGroup {
         }
     }
 
+    /**
+     * Lets the rankings keep their counts of the retained keys, smallest first, as long as those fit. With thousands of panes even
+     * a few keys can fill the tables, and no spill would then free any memory.
+     */
+    private static void selectRetainingRankings(Counts.Spill spill) {
+        spill.rankings().forEach(ranking -> ranking.setRetainedIds(spill.retainedIds()));
+        if (spill.rankings().stream()
+                        .mapToLong(RankingSpill::getMaxRetainedBytes)
+                        .sum()
+                <= spill.maxRetainedBytes()) {
+            return;
+        }
+        var ids = new BitSet();
+        Arrays.stream(spill.retainedIds()).forEach(ids::set);
+        record Cost(RankingSpill ranking, long bytes) {}
+        long totalBytes = 0;
+        for (Cost cost : spill.rankings().stream()
+                .map(ranking -> new Cost(ranking, ranking.estimateRetainedBytes(ids)))
+                .sorted(Comparator.comparingLong(Cost::bytes))
+                .toList()) {
+            totalBytes += cost.bytes();
+            if (totalBytes > spill.maxRetainedBytes()) {
+                cost.ranking().setRetainedIds(new int[0]);
+            }
+        }
+    }
+
     /** Returns {@code entries}, and adds each member's count of each to its builder as they are read. */
     private static RunCursor addCountsTo(List<LargeCounts.Builder> builders, RunCursor entries, int[] firstParts) {
         long[] counts = new long[builders.size()];
@@ -126,11 +160,20 @@ final class SpillGroup {
             return;
         }
         var ids = new SpilledIds(members.get(0), spill);
-        List<Candidate> included = candidates.stream()
-                .filter(candidate -> candidate.idCount() > idCount / 2 && ids.containsAll(candidate.ranking()))
-                .toList();
-        included.forEach(candidate -> members.add(candidate.ranking()));
-        candidates.removeAll(included);
+        RankingSpill first = members.get(0);
+        int partCount = first.getParts().size();
+        for (Iterator<Candidate> iterator = candidates.iterator(); iterator.hasNext(); ) {
+            Candidate candidate = iterator.next();
+            RankingSpill ranking = candidate.ranking();
+            if (candidate.idCount() > idCount / 2
+                    && ranking.getRetainedIds().length == first.getRetainedIds().length
+                    && partCount + ranking.getParts().size() <= MAX_PART_COUNT
+                    && ids.containsAll(ranking)) {
+                members.add(ranking);
+                partCount += ranking.getParts().size();
+                iterator.remove();
+            }
+        }
     }
 
     private HashOrderCursor.ValueSource selectIds(SpilledIds ids, TransposedDeltas deltas, AtomicLong writtenCount) {

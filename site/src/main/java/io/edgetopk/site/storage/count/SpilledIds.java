@@ -7,13 +7,11 @@ import java.util.BitSet;
 /** The ids that get an entry in one ranking's run, as a bitmap in which each also has an index. Immutable. */
 final class SpilledIds {
     private final long[] words;
-    private final int[] retainedIds;
 
     /** By word: the number of ids in the words before it. */
     private final int[] firstIndexes;
 
     SpilledIds(RankingSpill ranking, Counts.Spill spill) {
-        retainedIds = spill.retainedIds();
         words = new long[spill.keys().getKeyCount() / Long.SIZE + 1];
         for (TableCounts.Part part : ranking.getParts()) {
             for (Delta delta : part.deltas()) {
@@ -22,7 +20,7 @@ final class SpilledIds {
                 }
             }
         }
-        for (int id : retainedIds) {
+        for (int id : ranking.getRetainedIds()) {
             words[id >>> 6] &= ~(1L << id);
         }
         firstIndexes = new int[words.length + 1];
@@ -49,7 +47,7 @@ final class SpilledIds {
         for (TableCounts.Part part : other.getParts()) {
             for (Delta delta : part.deltas()) {
                 for (Delta.Cursor cursor = delta.openCursor(); cursor.getId() != Delta.Cursor.END; cursor.advance()) {
-                    if (!contains(cursor.getId()) && Arrays.binarySearch(retainedIds, cursor.getId()) < 0) {
+                    if (!contains(cursor.getId()) && Arrays.binarySearch(other.getRetainedIds(), cursor.getId()) < 0) {
                         return false;
                     }
                 }

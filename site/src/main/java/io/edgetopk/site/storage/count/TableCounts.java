@@ -7,15 +7,12 @@ import io.edgetopk.site.storage.table.CountArray.Change;
 import io.edgetopk.site.storage.table.Delta;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import io.edgetopk.site.storage.table.PageMemory;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +43,12 @@ final class TableCounts {
 
     private final KeyDictionary dictionary;
     private final CountArray sealedCounts;
-    private final NavigableMap<Long, List<Delta>> panes = new TreeMap<>();
+
+    // Each delta and its pane, by ascending pane. A collection for each pane would take more memory than most have in
+    // deltas.
+    private final ObjectArrayList<Delta> deltas = new ObjectArrayList<>();
+    private final LongArrayList panes = new LongArrayList();
+
     private final ReferenceCount references = new ReferenceCount();
 
     /** Null if the sum must be computed from all deltas. */
@@ -85,7 +87,9 @@ final class TableCounts {
 
     /** {@code scope} is that of the latest cut, if there is one. */
     void addDelta(long pane, Delta delta, @Nullable CutScope scope) {
-        panes.computeIfAbsent(pane, unused -> new ArrayList<>()).add(delta);
+        int index = findFirstIndex(pane + 1);
+        deltas.add(index, delta);
+        panes.add(index, pane);
         heapBytes += delta.getHeapBytes();
         if (scope != null && scope.includesDelta(pane, delta)) {
             addChange(delta, 1);
@@ -94,28 +98,31 @@ final class TableCounts {
 
     /** Drops the panes from {@code firstPane} to before {@code endPane}. Returns their deltas. */
     List<Delta> removePanes(long firstPane, long endPane, @Nullable CutScope scope) {
-        List<Delta> deltas = new ArrayList<>();
-        SortedMap<Long, List<Delta>> removed = panes.subMap(firstPane, endPane);
-        for (Map.Entry<Long, List<Delta>> pane : removed.entrySet()) {
-            for (Delta delta : pane.getValue()) {
-                heapBytes -= delta.getHeapBytes();
-                deltas.add(delta);
-                if (scope != null && scope.includesDelta(pane.getKey(), delta)) {
-                    addChange(delta, -1);
-                }
+        int start = findFirstIndex(firstPane);
+        int end = findFirstIndex(endPane);
+        List<Delta> removed = List.copyOf(deltas.subList(start, end));
+        for (int index = start; index < end; index++) {
+            Delta delta = deltas.get(index);
+            heapBytes -= delta.getHeapBytes();
+            if (scope != null && scope.includesDelta(panes.getLong(index), delta)) {
+                addChange(delta, -1);
             }
         }
-        removed.clear();
-        return deltas;
+        deltas.removeElements(start, end);
+        panes.removeElements(start, end);
+        return removed;
     }
 
     /** Returns the deltas that {@code next} adds to the cut. */
     List<Delta> advanceScope(@Nullable CutScope previous, CutScope next) {
         List<Delta> added = new ArrayList<>();
-        panes.forEach((pane, deltas) -> deltas.stream()
-                .filter(delta -> next.includesDelta(pane, delta))
-                .filter(delta -> previous == null || !previous.includesDelta(pane, delta))
-                .forEach(added::add));
+        for (int index = 0; index < deltas.size(); index++) {
+            Delta delta = deltas.get(index);
+            long pane = panes.getLong(index);
+            if ((previous == null || !previous.includesDelta(pane, delta)) && next.includesDelta(pane, delta)) {
+                added.add(delta);
+            }
+        }
         added.forEach(delta -> addChange(delta, 1));
         return added;
     }
@@ -137,32 +144,24 @@ final class TableCounts {
 
     /** Returns all deltas, by ascending pane. */
     List<Part> listParts(long cutWatermark) {
-        List<Part> parts = new ArrayList<>();
-        panes.forEach((pane, deltas) -> deltas.stream()
-                .collect(Collectors.partitioningBy(delta -> delta.getWatermark() <= cutWatermark))
-                .forEach((isSealed, group) -> {
-                    if (!group.isEmpty()) {
-                        parts.add(new Part(pane, isSealed, group));
-                    }
-                }));
-        return parts;
+        return listParts(cutWatermark, 1);
     }
 
     /** Returns the groups of deltas to merge. A delta joins the smaller ones when they are together as large. */
     List<Part> listDueMerges(long cutWatermark) {
         List<Part> merges = new ArrayList<>();
-        for (Part part : listParts(cutWatermark)) {
-            List<Delta> deltas = part.deltas().stream()
+        for (Part part : listParts(cutWatermark, 2)) {
+            List<Delta> sorted = part.deltas().stream()
                     .sorted(Comparator.comparingLong(Delta::getHeapBytes))
                     .toList();
             int count = 0;
             long smallerBytes = 0;
-            for (int index = 0; index < deltas.size(); index++) {
-                count = deltas.get(index).getHeapBytes() <= smallerBytes ? index + 1 : count;
-                smallerBytes += deltas.get(index).getHeapBytes();
+            for (int index = 0; index < sorted.size(); index++) {
+                count = sorted.get(index).getHeapBytes() <= smallerBytes ? index + 1 : count;
+                smallerBytes += sorted.get(index).getHeapBytes();
             }
-            if (count >= (part.pane() == panes.lastKey() ? DELTAS_PER_MERGE : 2)) {
-                merges.add(new Part(part.pane(), part.isSealed(), deltas.subList(0, count)));
+            if (count >= (part.pane() == panes.topLong() ? DELTAS_PER_MERGE : 2)) {
+                merges.add(new Part(part.pane(), part.isSealed(), sorted.subList(0, count)));
             }
         }
         return merges;
@@ -170,9 +169,14 @@ final class TableCounts {
 
     /** Has no effect if the pane has been dropped. */
     void replaceDeltas(Part inputs, Delta sum) {
-        List<Delta> deltas = panes.get(inputs.pane());
-        if (deltas != null && deltas.removeAll(new HashSet<>(inputs.deltas()))) {
-            deltas.add(sum);
+        int start = findFirstIndex(inputs.pane());
+        int end = findFirstIndex(inputs.pane() + 1);
+        List<Delta> remaining = new ArrayList<>(deltas.subList(start, end));
+        if (remaining.removeAll(new HashSet<>(inputs.deltas()))) {
+            remaining.add(sum);
+            deltas.setElements(start, remaining.toArray(Delta[]::new));
+            deltas.removeElements(start + remaining.size(), end);
+            panes.removeElements(start + remaining.size(), end);
             heapBytes += sum.getHeapBytes()
                     - inputs.deltas().stream().mapToLong(Delta::getHeapBytes).sum();
         }
@@ -192,6 +196,45 @@ final class TableCounts {
             sealedCounts.clear();
             dictionary.release();
         }
+    }
+
+    /** Returns the parts of the panes that have at least {@code minDeltaCount} deltas. */
+    private List<Part> listParts(long cutWatermark, int minDeltaCount) {
+        List<Part> parts = new ArrayList<>();
+        List<Delta> group = new ArrayList<>();
+        for (int start = 0, end = 0; start < deltas.size(); start = end) {
+            long pane = panes.getLong(start);
+            while (end < deltas.size() && panes.getLong(end) == pane) {
+                end++;
+            }
+            for (int pass = 0; pass < 2 && end - start >= minDeltaCount; pass++) {
+                boolean isSealed = pass == 1;
+                group.clear();
+                for (int index = start; index < end; index++) {
+                    if ((deltas.get(index).getWatermark() <= cutWatermark) == isSealed) {
+                        group.add(deltas.get(index));
+                    }
+                }
+                if (!group.isEmpty()) {
+                    parts.add(new Part(pane, isSealed, List.copyOf(group)));
+                }
+            }
+        }
+        return parts;
+    }
+
+    /** Returns the index of the first delta whose pane is {@code firstPane} or later. */
+    private int findFirstIndex(long firstPane) {
+        int low = 0;
+        for (int high = panes.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (panes.getLong(middle) < firstPane) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private void addChange(Delta delta, int sign) {

@@ -7,6 +7,7 @@ import io.edgetopk.site.storage.table.DeltaMerger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parts of frozen tables, transposed for random access by key id. For each spilled id it has the length in bytes of what follows,
@@ -18,7 +19,7 @@ final class TransposedDeltas {
 
     private final ByteWriter bytes = new ByteWriter();
     private final int[] offsets;
-    private final List<Delta.Builder> retained = new ArrayList<>();
+    private final List<Delta.@Nullable Builder> retained = new ArrayList<>();
     private final int[] retainedIds;
     private final SpilledIds spilledIds;
     private final List<Source> sources = new ArrayList<>();
@@ -63,8 +64,8 @@ final class TransposedDeltas {
         }
     }
 
-    /** Returns, for each part, the counts of the retained keys under their ids in the next table. */
-    List<Delta.Builder> getRetained() {
+    /** Returns, for each part, the counts of the retained keys under their ids in the next table, or null for none. */
+    List<Delta.@Nullable Builder> getRetained() {
         return retained;
     }
 
@@ -129,7 +130,7 @@ final class TransposedDeltas {
             this.ranking = ranking;
             for (TableCounts.Part part : ranking.getParts()) {
                 cursors.add(part.deltas().stream().map(Delta::openCursor).toList());
-                retained.add(new Delta.Builder());
+                retained.add(null);
             }
         }
 
@@ -143,7 +144,12 @@ final class TransposedDeltas {
 
         private void addEntry(int partIndex, long pane, int id, long amount) {
             if (!spilledIds.contains(id)) {
-                retained.get(partIndex).addEntry(Arrays.binarySearch(retainedIds, id), amount);
+                Delta.Builder builder = retained.get(partIndex);
+                if (builder == null) {
+                    builder = new Delta.Builder();
+                    retained.set(partIndex, builder);
+                }
+                builder.addEntry(Arrays.binarySearch(retainedIds, id), amount);
                 return;
             }
             int index = spilledIds.getIndex(id) - blockStart;

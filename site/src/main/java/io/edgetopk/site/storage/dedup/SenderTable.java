@@ -36,7 +36,7 @@ public final class SenderTable implements SenderStates {
     private long usedBytes;
 
     public SenderTable(StoreDirectory directory, String runPrefix, KeyHasher hasher) {
-        runs = new RunSet(directory, runPrefix, SenderTable::combineStates, ColumnSelector.NONE);
+        runs = new RunSet(directory, runPrefix, SenderTable::combineStates, ColumnSelector.NONE, () -> 0);
         this.hasher = hasher;
     }
 

@@ -1,14 +1,14 @@
 package io.edgetopk.site.storage.retained;
 
 import io.edgetopk.protocol.HeapShare;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.transport.ByteArrayPool;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The retained fields of one batch's records, copied while it is parsed. Each value is its length plus 1 as a varint, or 0 if it is
@@ -113,7 +113,9 @@ public final class FieldBuffer {
 
     /** Moves the record from {@code recordStart} on to a new chunk, which has room for {@code byteCount} more. */
     private boolean tryStartChunk(int recordStart, int byteCount) {
-        if (isOversized || fullLength + length + byteCount > maxLength || capacity >= HeapShare.RETAINED_FIELDS.getBytes()) {
+        if (isOversized
+                || fullLength + length + byteCount > maxLength
+                || capacity >= HeapShare.RETAINED_FIELDS.getBytes()) {
             isOversized = true;
             release();
             return false;

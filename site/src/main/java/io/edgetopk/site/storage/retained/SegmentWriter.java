@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage.retained;
 
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.edgetopk.protocol.ClockOffsets;
@@ -11,6 +10,7 @@ import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 
 /** Appends blocks to one new segment. Not thread-safe. */

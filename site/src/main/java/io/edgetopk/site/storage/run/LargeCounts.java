@@ -101,6 +101,12 @@ public final class LargeCounts {
         return retained.build();
     }
 
+    /** Returns these bounds of a run with at most {@code maxHashCount} hashes, or with as many as a large run lists for {@code entryCount}. */
+    LargeCounts limitForRun(long entryCount, int maxHashCount) {
+        long hashCount = Math.max(maxHashCount, entryCount / ENTRIES_PER_HASH);
+        return hashes.length <= hashCount ? this : retainLargest(0, (int) hashCount);
+    }
+
     /** Selects the largest of counts that come by ascending hash. */
     public static final class Builder {
         private final int capacity;

@@ -35,15 +35,15 @@ public final class Run {
         this.file = file;
     }
 
-    public static Run open(Disk disk, String name, ColumnSelector selector) throws IOException {
-        RunFile named = RunFile.open(disk, name);
+    public static Run open(Disk disk, String name, ColumnSelector selector, int maxListedHashes) throws IOException {
+        RunFile named = RunFile.open(disk, name, maxListedHashes);
         RunReference source = named.reference;
         if (source == null) {
             return new Run(named, new RunReference(name, new long[0], 1, -1), ColumnSelector.NONE, named);
         }
         named.close();
         try {
-            return new Run(named, source, selector, RunFile.open(disk, source.fileName()));
+            return new Run(named, source, selector, RunFile.open(disk, source.fileName(), 0));
         } catch (NoSuchFileException e) {
             throw new CorruptDataException("file " + source.fileName() + " is missing");
         }

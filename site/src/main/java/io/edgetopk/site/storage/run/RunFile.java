@@ -42,7 +42,7 @@ final class RunFile implements Closeable {
     /** Lookups ascend by hash, so most need the same page as the one before. */
     private volatile @Nullable LoadedPage loadedPage;
 
-    private RunFile(String name, DiskFile file) throws IOException {
+    private RunFile(String name, DiskFile file, int maxListedHashes) throws IOException {
         this.name = name;
         this.file = file;
         size = file.getSize();
@@ -60,14 +60,16 @@ final class RunFile implements Closeable {
                         index.readVarintArray(),
                         index.readVarintAsInt(),
                         index.readVarintAsInt() - 1);
-        largeCounts = index.hasRemaining() ? LargeCounts.readFrom(index) : LargeCounts.createUniform(maxCount);
+        largeCounts = index.hasRemaining()
+                ? LargeCounts.readFrom(index).limitForRun(entryCount, maxListedHashes)
+                : LargeCounts.createUniform(maxCount);
         earlierPages = index.hasRemaining() ? IndexPage.readFrom(index) : new IndexPage();
     }
 
-    static RunFile open(Disk disk, String name) throws IOException {
+    static RunFile open(Disk disk, String name, int maxListedHashes) throws IOException {
         DiskFile file = disk.openFile(name);
         try {
-            return new RunFile(name, file);
+            return new RunFile(name, file, maxListedHashes);
         } catch (IOException e) {
             file.close();
             throw e;

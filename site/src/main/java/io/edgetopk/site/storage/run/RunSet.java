@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class RunSet implements Closeable {
     private final String prefix;
     private final BinaryOperator<long[]> combiner;
     private final ColumnSelector selector;
+    private final IntSupplier maxListedHashes;
     /** Oldest first. The list is replaced, never changed. */
     private List<Run> runs = List.of();
 
@@ -59,8 +61,14 @@ public final class RunSet implements Closeable {
 
     private volatile boolean closed;
 
-    /** The {@code combiner} takes the older and the newer values of one key. */
-    public RunSet(StoreDirectory directory, String prefix, BinaryOperator<long[]> combiner, ColumnSelector selector) {
+    /** The {@code combiner} takes the older and the newer values of one key. See {@link LargeCounts#limitForRun} for {@code maxListedHashes}. */
+    public RunSet(
+            StoreDirectory directory,
+            String prefix,
+            BinaryOperator<long[]> combiner,
+            ColumnSelector selector,
+            IntSupplier maxListedHashes) {
+        this.maxListedHashes = maxListedHashes;
         this.selector = selector;
         this.directory = directory;
         this.prefix = prefix;
@@ -133,7 +141,7 @@ public final class RunSet implements Closeable {
                     LOGGER.debug("cannot empty {}, will retry", run.getName(), e);
                     return;
                 }
-                swapRuns(List.of(run), List.of(Run.open(directory.getDisk(), run.getName(), selector)));
+                swapRuns(List.of(run), List.of(openRun(run.getName())));
             }
         }
     }
@@ -183,7 +191,7 @@ public final class RunSet implements Closeable {
             LOGGER.warn("cannot merge {} files, will retry: {}", prefix, e.getMessage());
             return false;
         }
-        List<Run> output = List.of(Run.open(directory.getDisk(), name, selector));
+        List<Run> output = List.of(openRun(name));
         if (finished.inputs().size() == 1) {
             swapRuns(finished.inputs(), output); // It has replaced its input's file.
         } else {
@@ -298,8 +306,12 @@ public final class RunSet implements Closeable {
         return null;
     }
 
+    private Run openRun(String name) throws IOException {
+        return Run.open(directory.getDisk(), name, selector, maxListedHashes.getAsInt());
+    }
+
     private void addRun(String name) throws IOException {
-        replaceRuns(List.of(), List.of(Run.open(directory.getDisk(), name, selector)));
+        replaceRuns(List.of(), List.of(openRun(name)));
         spillCount = Run.parseEndSpill(name);
     }
 

@@ -1,5 +1,6 @@
 package io.edgetopk.site.storage.table;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -53,6 +54,7 @@ public final class DeltaBuffer {
         spareEvents = eventsByPane.removeFirst();
         spareEvents.clear();
         eventsByPane.clear();
+        eventsByPane.trim(Hash.DEFAULT_INITIAL_SIZE);
         size = 0;
     }
 
