@@ -50,10 +50,13 @@ public final class CertificateBuilder {
      *
      * @param deferrableBytes a key just above the border is added only within this many, and otherwise in a later tick
      * @param maxLargeKeys the border is raised over all but this many of the largest keys, tracked or not
+     * @param maxUnits the capacity that the site's own heap allows, whatever the plan does
+     * @param maxAddedUnits by how much the entries may grow in this report
      */
-    public record KeyBudget(long reportBytes, long deferrableBytes, long tickBytes, int maxLargeKeys) {
+    public record KeyBudget(
+            long reportBytes, long deferrableBytes, long tickBytes, int maxLargeKeys, int maxUnits, int maxAddedUnits) {
         public KeyBudget(long reportBytes, long deferrableBytes, long tickBytes) {
-            this(reportBytes, deferrableBytes, tickBytes, Integer.MAX_VALUE);
+            this(reportBytes, deferrableBytes, tickBytes, Integer.MAX_VALUE, Integer.MAX_VALUE, Limits.MAX_CAPACITY);
         }
     }
 

@@ -1,6 +1,8 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.SharedLimit;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.message.Message.ReportCopy;
 import io.edgetopk.protocol.message.Message.StreamId;
@@ -19,6 +21,7 @@ final class CertificateStream {
 
     private final CertificateHistory history = new CertificateHistory();
     private final CertificateMemory memory;
+    private final SharedLimit.Account entries;
 
     /** Those of the last certificates in the history. */
     private final Deque<ReportCopy> copies = new ArrayDeque<>();
@@ -28,6 +31,7 @@ final class CertificateStream {
     CertificateStream(long incarnationId, CertificateMemory memory) {
         this.memory = memory;
         memory.addHistory(history);
+        entries = memory.entries.openAccount();
         id = new StreamId(incarnationId, 0);
     }
 
@@ -43,10 +47,21 @@ final class CertificateStream {
         return history.getSequence();
     }
 
+    /** Returns how many capacity units the site's heap leaves for the next certificate. */
+    int getMaxUnits() {
+        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, entries.getAllowance() - getDormantUnits()));
+    }
+
+    /** Returns how many units one report may add. All rankings report at once, so each takes only a part of what is free. */
+    int getMaxAddedUnits() {
+        return (int) Math.max(Limits.MAX_KEY_UNITS, Math.min(Limits.MAX_CAPACITY, memory.entries.getEqualShare() / 2));
+    }
+
     /** Continues the stream of an earlier process from its certificate {@code restoredSequence}. */
     void restore(long restoredSequence, SiteCertificate certificate) {
         id = new StreamId(id.incarnationId(), StreamId.RESTORED_NUMBER);
         history.restore(restoredSequence, certificate);
+        recordUsage();
     }
 
     /** Returns the copies of all certificates after {@code baseSequence}, or none if one is not kept. */
@@ -69,6 +84,7 @@ final class CertificateStream {
     /** See {@link CertificateHistory#append}. */
     void append(SiteCertificate certificate, @Nullable ReportStep step) {
         history.append(certificate, step);
+        recordUsage();
         memory.shrinkHistories();
     }
 
@@ -76,6 +92,7 @@ final class CertificateStream {
     boolean rewindTo(long baseSequence, int baseDigest) {
         copies.removeIf(copy -> copy.sequence() > baseSequence);
         history.rewindTo(baseSequence);
+        recordUsage();
         if (getSequence() == baseSequence
                 && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
@@ -88,10 +105,21 @@ final class CertificateStream {
         id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
         copies.clear();
+        recordUsage();
     }
 
     /** Leaves the memory to the other rankings. */
     void delete() {
         memory.removeHistory(history);
+        entries.close();
+    }
+
+    private void recordUsage() {
+        entries.setUsage(getLatest().certificate().getCapacityUnits() + getDormantUnits());
+    }
+
+    /** No tick works on a dormant key, so it takes about half as much as an entry. */
+    private long getDormantUnits() {
+        return getLatest().offsets().getCapacityUnits() / 2;
     }
 }

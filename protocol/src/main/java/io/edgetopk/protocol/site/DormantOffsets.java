@@ -2,6 +2,7 @@ package io.edgetopk.protocol.site;
 
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
+import io.edgetopk.protocol.certificate.Limits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * logarithmic number of times, and recent instances share nearly all their memory.
  */
 public final class DormantOffsets implements Cut.Offsets {
-    public static final DormantOffsets EMPTY = new DormantOffsets(Map.of(), null, 0, 0, Long.MAX_VALUE);
+    public static final DormantOffsets EMPTY = new DormantOffsets(Map.of(), null, 0, 0, 0, Long.MAX_VALUE);
 
     /** A layer is merged with the one below it unless that is this many times larger. */
     private static final int LAYER_RATIO = 4;
@@ -23,13 +24,21 @@ public final class DormantOffsets implements Cut.Offsets {
     private final Map<Key, Long> layer;
     private final @Nullable DormantOffsets below;
     private final int keyCount;
+    private final long capacityUnits;
     private final long sum;
     private final long floor;
 
-    private DormantOffsets(Map<Key, Long> layer, @Nullable DormantOffsets below, int keyCount, long sum, long floor) {
+    private DormantOffsets(
+            Map<Key, Long> layer,
+            @Nullable DormantOffsets below,
+            int keyCount,
+            long capacityUnits,
+            long sum,
+            long floor) {
         this.layer = layer;
         this.below = below;
         this.keyCount = keyCount;
+        this.capacityUnits = capacityUnits;
         this.sum = sum;
         this.floor = floor;
     }
@@ -43,6 +52,11 @@ public final class DormantOffsets implements Cut.Offsets {
     @Override
     public int getKeyCount() {
         return keyCount;
+    }
+
+    /** Returns the sum of {@link Limits#getCapacityUnits} over the keys. */
+    long getCapacityUnits() {
+        return capacityUnits;
     }
 
     long getSum() {
@@ -75,14 +89,17 @@ public final class DormantOffsets implements Cut.Offsets {
             return EMPTY;
         }
         Map<Key, Long> changes = new HashMap<>();
+        long newUnits = capacityUnits;
         long newSum = sum;
         long newFloor = floor;
         for (KeyCount reactivation : reactivations) {
             changes.put(reactivation.key(), NONE);
+            newUnits -= Limits.getCapacityUnits(reactivation.key());
             newSum -= reactivation.count();
         }
         for (KeyCount deactivation : deactivations) {
             changes.put(deactivation.key(), deactivation.count());
+            newUnits += Limits.getCapacityUnits(deactivation.key());
             newSum += deactivation.count();
             newFloor = Math.min(newFloor, deactivation.count());
         }
@@ -93,6 +110,6 @@ public final class DormantOffsets implements Cut.Offsets {
         if (base == null) {
             changes.values().removeIf(offset -> offset == NONE);
         }
-        return new DormantOffsets(changes, base, newKeyCount, newSum, newFloor);
+        return new DormantOffsets(changes, base, newKeyCount, newUnits, newSum, newFloor);
     }
 }

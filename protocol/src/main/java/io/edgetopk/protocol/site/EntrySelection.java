@@ -49,6 +49,9 @@ final class EntrySelection {
     long dormantExcess;
     final int grownDormantCount;
 
+    /** True if there is a backlog, and the site's heap allows no further entry. */
+    final boolean isMemoryFull;
+
     /** True if the backlog has only keys that can wait for the next tick. */
     boolean hasDeferredKeys;
 
@@ -78,7 +81,10 @@ final class EntrySelection {
         this.offsets = offsets;
         minRetainedCount = Math.min(EVICTION_FRACTION * draft.getPlannedBorder(), (double)
                 (draft.getPlannedBorder() - draft.getBorderNoise()));
-        entries = new SelectedEntries(draft, byteBudget);
+        int capacity = Math.min(
+                draft.limits().capacity(),
+                Math.min(budget.maxUnits(), draft.getCapacityUnits() + budget.maxAddedUnits()));
+        entries = new SelectedEntries(draft, capacity, byteBudget);
         List<Key> keys = draft.getKeys();
         counts = readNamedCounts(keys, cut);
         retainRequiredEntries();
@@ -105,6 +111,9 @@ final class EntrySelection {
         locators.addUnrequestedNames(Math.max(minBytesForDeferrableKey, byteBudget - policy.getUnrequestedBytes()));
         locators.retainNamesUnderLocators();
         locators.completeCounts(counts);
+        isMemoryFull = (raisedBorder > 0 || dormantExcess > 0)
+                && capacity == budget.maxUnits()
+                && entries.getRemainingCapacity() < Limits.MAX_KEY_UNITS;
     }
 
     /** Returns the count of each name in {@code keys}, and 0 for each locator. */

@@ -199,7 +199,9 @@ final class RankingReporter {
                 (long) (tickBytes / compressionRatio),
                 cuts.hasOutdatedLimits()
                         ? Limits.FIRST_KEYS_PER_RANK * ranking.definition().k()
-                        : Integer.MAX_VALUE);
+                        : Integer.MAX_VALUE,
+                stream.certificates.getMaxUnits(),
+                stream.certificates.getMaxAddedUnits());
         CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
         isCutExtra = sealsCut && isPendingCutExtra;
         if (tick != null && !sealsCut) {

@@ -27,11 +27,11 @@ final class SelectedEntries {
     private int remainingCapacity;
     private long remainingBytes;
 
-    SelectedEntries(Certificate draft, long byteBudget) {
+    SelectedEntries(Certificate draft, int capacity, long byteBudget) {
         keys = draft.getKeys();
         indexes = new HashMap<>(2 * keys.size());
         keys.forEach(key -> indexes.put(key, indexes.size()));
-        remainingCapacity = draft.limits().capacity();
+        remainingCapacity = capacity;
         remainingBytes = byteBudget;
     }
 
