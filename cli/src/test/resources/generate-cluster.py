@@ -1,6 +1,6 @@
 """Writes cluster-VERSION.zip in 3 minutes. Usage: generate-cluster.py JAR VERSION.
 
-The versions are 0.2.0 (15f7ca6), 0.3.0 (5f2a227) and 0.4.0 (2d298932). From 0.4.0 on, the cluster has three coordinators and
+The versions are 0.2.0 (15f7ca6), 0.3.0 (5f2a227), 0.4.0 (2d298932) and 0.5.0 (741e124b). From 0.4.0 on, the cluster has three coordinators and
 a final answer, and ends with SIGKILL.
 """
 

@@ -42,7 +42,7 @@ class MalformedFrameTest {
                 .containsExactly(
                         new Output.Close(
                                 5,
-                                "site s1: malformed frame: the site has wire version=6, and the coordinator has 5: upgrade the coordinators"));
+                                "site s1: malformed frame: the site has wire version=7, and the coordinator has 6: upgrade the coordinators"));
     }
 
     @Test

@@ -38,7 +38,7 @@ final class SiteProtocolDriver implements LinkListener {
     private final List<PersistentLink> directLinks;
     private final Map<Long, Link> links = new LinkedHashMap<>();
 
-    /** The replicas that ran release 0.4 or older at their last connection. */
+    /** The replicas that ran an earlier release at their last connection. */
     private final Set<String> oldReplicaIds = new TreeSet<>();
 
     private @Nullable MergeRequests mergeRequests;
@@ -160,7 +160,7 @@ final class SiteProtocolDriver implements LinkListener {
     public void handleConnected(Link link) {
         if (link.isPeerOfOldRelease()) {
             oldReplicaIds.add(link.getPeer().id());
-            link.close("it runs release 0.4 or older");
+            link.close("it runs an earlier release");
             return;
         }
         oldReplicaIds.remove(link.getPeer().id());
@@ -216,9 +216,8 @@ final class SiteProtocolDriver implements LinkListener {
     private Optional<String> describeOldReplicas() {
         return oldReplicaIds.isEmpty() || protocol.getLeaderLinkId().isPresent()
                 ? Optional.empty()
-                : Optional.of(
-                        "coordinators " + oldReplicaIds + " run release 0.4 or older, which cannot serve this site:"
-                                + " stop every coordinator, and then start them all with this release");
+                : Optional.of("coordinators " + oldReplicaIds + " run an earlier release, which cannot serve this site:"
+                        + " stop every coordinator, and then start them all with this release");
     }
 
     private void updateStatus(@Nullable Link leader) {

@@ -48,10 +48,10 @@ class UpgradeMistakesIT extends UpgradeTestBase {
             checkSingleUpgradedReplicaIsRefused();
 
             upgradeNodes("s2");
-            waitForLogText("s2", "run release 0.4 or older, which cannot serve this site");
+            waitForLogText("s2", "run an earlier release, which cannot serve this site");
             cluster.getCoordinatorIds().forEach(cluster::stopNode);
             startUpgradedCoordinators(List.of("s1", "s3"));
-            waitForLogText("c1", "Site s3 runs release 0.4 or older");
+            waitForLogText("c1", "Site s3 runs an earlier release");
             checkFirstUpgradedSiteIsServed();
             checkOldReplicaIsRefused();
 
@@ -81,9 +81,9 @@ class UpgradeMistakesIT extends UpgradeTestBase {
     private void checkOldReplicaIsRefused() throws Exception {
         cluster.stopNode("c3");
         NodeSpec oldReplica = PreviousRelease.withJar(cluster.getSpec("c3"), PreviousRelease.JAR);
-        assertThat(cluster.runUntilExit(oldReplica)).contains("format 2");
+        assertThat(cluster.runUntilExit(oldReplica)).contains("format 3");
         cluster.removeData("c3");
-        assertThat(cluster.runUntilExit(oldReplica)).contains("the cluster is at level 5", "upgrade c3");
+        assertThat(cluster.runUntilExit(oldReplica)).contains("the cluster is at level 6", "upgrade c3");
         cluster.restartNodes(List.of("c3"));
     }
 

@@ -87,11 +87,11 @@ class ReleasedDirectoryIT {
 
     /**
      * {@code generate-cluster.py} wrote each archive, with five rankings, dormant keys in a coordinator's snapshot,
-     * history, mirrors and a shipper's state. That of 0.4.0 is from a crash of three replicas with different snapshots, and
+     * history, mirrors and a shipper's state. From 0.4.0 on, it is from a crash of three replicas with different snapshots, and
      * has a final answer. The processes run with the clock of that day, so that nothing has expired.
      */
     @ParameterizedTest
-    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     @Tag("system")
     void releaseKeepsRankingsHistoryMirrorsAndShipperPositions(String version) throws Exception {
         extractArchive("/cluster-" + version + ".zip");
@@ -149,7 +149,7 @@ class ReleasedDirectoryIT {
 
     /** Site s2 has lost its log and its mirror, so only the imported certificates have its counts. */
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
     @Tag("system")
     void lostSiteStaysCounted(String version) throws Exception {
         extractArchive("/cluster-" + version + ".zip");
@@ -181,7 +181,7 @@ class ReleasedDirectoryIT {
 
     /** The cluster starts on a later day, so the day that was open closes. */
     @ParameterizedTest
-    @CsvSource({"0.3.0, DEGRADED", "0.4.0, LIVE"})
+    @CsvSource({"0.3.0, DEGRADED", "0.4.0, LIVE", "0.5.0, LIVE"})
     @Tag("system")
     void openPeriodClosesAndIsFlaggedUnlessRelease04CountedIt(String version, TopK.Status expectedStatus)
             throws Exception {

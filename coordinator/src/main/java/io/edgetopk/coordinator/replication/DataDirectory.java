@@ -9,13 +9,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
 
 /** A replica's data directory: locked while it is open, and marked with the format version and the replica id. */
 final class DataDirectory implements Closeable {
-    /** Releases 0.1 to 0.4 open only this version. */
-    private static final int OLD_FORMAT_VERSION = 1;
+    /** Releases 0.1 to 0.4 open only version 1, and 0.5 versions 1 and 2. */
+    private static final int FORMAT_VERSION = 3;
 
-    private static final int FORMAT_VERSION = 2;
     private static final String FORMAT_FILE_NAME = "format";
 
     private final Path root;
@@ -52,7 +52,9 @@ final class DataDirectory implements Closeable {
     static boolean hasOldFormat(Path root, String replicaId) throws IOException {
         Path file = root.resolve(FORMAT_FILE_NAME);
         return Files.exists(file)
-                && Files.readString(file).strip().equals(describeFormat(OLD_FORMAT_VERSION, replicaId));
+                && IntStream.range(1, FORMAT_VERSION)
+                        .mapToObj(version -> describeFormat(version, replicaId))
+                        .anyMatch(Files.readString(file).strip()::equals);
     }
 
     /** Makes the earlier releases refuse the directory. Call it once the log has an entry that they cannot apply. */

@@ -238,7 +238,7 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
         environment.handleLinkOpened(links.size());
         if (link.isPeerOfOldRelease()) {
             LOG.warn(
-                    "Site {} runs release 0.4 or older, and is stale until it is upgraded",
+                    "Site {} runs an earlier release, and is stale until it is upgraded",
                     link.getPeer().id());
             return;
         }

@@ -40,7 +40,7 @@ public record TrendSnapshot(Map<String, RankingTrend> trends, byte[] protocolSna
                 .array();
     }
 
-    static TrendSnapshot decodeSnapshot(byte[] snapshot) {
+    public static TrendSnapshot decodeSnapshot(byte[] snapshot) {
         if (snapshot[0] != 0) {
             return new TrendSnapshot(Map.of(), snapshot);
         }

@@ -3,8 +3,8 @@ package io.edgetopk.coordinator.upgrade;
 import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
-import io.edgetopk.importer.OldCoordinatorState;
-import io.edgetopk.protocol.coordinator.state.ImportedState;
+import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.coordinator.Stamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,14 +22,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a log that begins in formats 1 to 4 to the current format. The live state machine sees nothing of it before the
+ * Takes a log that begins in an earlier format to the current format. The live state machine sees nothing of it before the
  * imported state, which it gets as a snapshot.
  *
  * <table>
  *   <caption>The phases of a log. They depend on its entries alone, so a restart replays them.</caption>
  *   <tr><th>phase<th>begins with<th>an old command<th>any other command
  *   <tr><td>empty<td><td>begins the old phase<td>begins the live phase
- *   <tr><td>old<td>an old snapshot or command<td>is applied by the importer<td>begins the import
+ *   <tr><td>old<td>an old snapshot or command<td>is applied by {@link OldLog}<td>begins the import
  *   <tr><td>importing<td><td>is refused<td>is refused, but for the {@link ImportChunks}, whose last begins the live phase
  *   <tr><td>live<td>a current snapshot<td>is refused<td>is applied
  * </table>
@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
  * <p>Each leader of the old or importing phase commits its own conversion from the first chunk on, until one has committed
  * the last. So replicas need not derive equal states from their different snapshots. No snapshot is taken before that,
  * so the old files stay until the imported state is committed.
+ *
+ * <p>The log can contain an earlier release's own import. Its chunks give an old snapshot, which begins the old phase again.
  */
 public final class ImportingStateMachine implements ReplicatedStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ImportingStateMachine.class);
@@ -47,7 +49,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     private record Empty() implements Phase {}
 
-    private record Old(OldCoordinatorState state) implements Phase {}
+    private record Old(OldLog log) implements Phase {}
 
     private record Importing(Conversion conversion, ImportChunks received) implements Phase {}
 
@@ -55,18 +57,18 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     /** Converts the old state when a leader first needs it, and then keeps only the result. */
     private static final class Conversion {
-        private @Nullable Supplier<ImportedState> source;
+        private @Nullable Supplier<List<byte[]>> source;
         private List<byte[]> commands = List.of();
 
-        Conversion(Supplier<ImportedState> source) {
+        Conversion(Supplier<List<byte[]>> source) {
             this.source = source;
         }
 
         synchronized List<byte[]> getCommands() {
             if (source != null) {
-                ImportedState imported = source.get();
+                List<byte[]> snapshot = source.get();
                 source = null;
-                commands = ImportChunks.createCommands(imported.encodeSnapshot());
+                commands = ImportChunks.createCommands(snapshot);
             }
             return commands;
         }
@@ -82,6 +84,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     private final ExecutorService importThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("import", true));
     private volatile Phase phase = new Empty();
+    private volatile boolean hasAppliedOwnFormat;
     private volatile Leadership leadership = Leadership.NONE;
 
     /** @param appendCommand completes when this replica, as the leader, has applied the command */
@@ -92,23 +95,27 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
-        boolean isOld = OldCoordinatorState.startsWithOldVersion(command);
-        if (phase instanceof Empty) {
-            phase = isOld ? new Old(new OldCoordinatorState()) : new Live();
-        }
-        if (phase instanceof Old old) {
-            if (isOld) {
-                return old.state().applyCommand(term, monotonicMs, epochMs, command);
-            }
-            var conversion = new Conversion(() -> old.state().finish(term, monotonicMs, epochMs));
-            phase = new Importing(conversion, new ImportChunks());
-        }
-        if (isOld) {
-            return Optional.of("the command is from a replica of an earlier release: upgrade that replica");
-        } else if (ImportChunks.isChunk(command)) {
+        if (ImportChunks.isChunk(command)) {
             applyChunk(logIndex, term, command);
             return Optional.empty();
         }
+        int formatVersion = OldLog.readFormatVersion(command);
+        boolean isOld = formatVersion < FormatVersion.LATEST;
+        if (phase instanceof Empty) {
+            phase = isOld ? new Old(OldLog.createEmpty(formatVersion)) : new Live();
+        }
+        if (phase instanceof Old old) {
+            var stamp = new Stamp(term, monotonicMs, epochMs);
+            if (old.log().hasFormat(formatVersion)) {
+                return old.log().applyCommand(stamp, command);
+            } else if (formatVersion >= FormatVersion.FIRST_READABLE) {
+                phase = new Importing(new Conversion(() -> old.log().convertState(stamp)), new ImportChunks());
+            }
+        }
+        if (isOld) {
+            return Optional.of("the command is from a replica of an earlier release: upgrade that replica");
+        }
+        hasAppliedOwnFormat = true;
         return phase instanceof Live
                 ? live.applyCommand(logIndex, term, monotonicMs, epochMs, command)
                 : Optional.of("the cluster " + IMPORTING + ": repeat the command");
@@ -127,11 +134,8 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     @Override
     public void restoreSnapshot(long logIndex, byte[] snapshot) {
-        if (OldCoordinatorState.isOldSnapshot(snapshot)) {
-            phase = new Old(OldCoordinatorState.decodeSnapshot(snapshot));
-        } else {
-            beginLivePhase(logIndex, snapshot);
-        }
+        OldLog.decodeSnapshot(snapshot)
+                .ifPresentOrElse(log -> phase = new Old(log), () -> beginLivePhase(logIndex, snapshot));
     }
 
     @Override
@@ -146,16 +150,15 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     @Override
     public boolean hasAppliedOwnFormat() {
-        Phase current = phase;
-        return current instanceof Importing || current instanceof Live;
+        return hasAppliedOwnFormat;
     }
 
-    /** A leader has applied every entry of the earlier terms, so it knows whether the log needs an import. */
     @Override
     public void handleLeaderSuspected() {
         live.handleLeaderSuspected();
     }
 
+    /** A leader has applied every entry of the earlier terms, so it knows whether the log needs an import. */
     @Override
     public synchronized void handleLeadershipChanged(Leadership current) {
         leadership = current;
@@ -197,7 +200,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     private void applyChunk(long logIndex, long term, byte[] command) {
         if (phase instanceof Importing importing && importing.received().addChunk(term, command)) {
             importing.conversion().releaseMemory();
-            beginLivePhase(logIndex, importing.received().takeSnapshot());
+            restoreSnapshot(logIndex, importing.received().takeSnapshot());
             LOG.info("Imported the data of an earlier release at log index {}", logIndex);
         }
     }
@@ -207,6 +210,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
         synchronized (this) {
             boolean wasImporting = findImportReason().isPresent();
             phase = new Live();
+            hasAppliedOwnFormat = true;
             if (wasImporting) {
                 live.handleLeadershipChanged(leadership);
             }

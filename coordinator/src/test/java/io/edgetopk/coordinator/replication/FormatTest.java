@@ -50,7 +50,7 @@ class FormatTest {
                         .isEqualTo(expected);
             });
             assertThat(group.getDataDirectory("a").resolve("format"))
-                    .hasContent("edgetopk coordinator, format 2, id a");
+                    .hasContent("edgetopk coordinator, format 3, id a");
         }
     }
 

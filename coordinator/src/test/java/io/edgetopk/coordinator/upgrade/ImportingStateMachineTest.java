@@ -7,12 +7,14 @@ import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.coordinator.replication.UnavailableException;
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.Stamp;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,9 @@ class ImportingStateMachineTest {
     /** Their records take three chunks. */
     private static final List<String> SITE_IDS =
             IntStream.range(0, 8000).mapToObj("%0100d"::formatted).toList();
+
+    private static final String EMPTY_SNAPSHOT_OF_FORMAT_5 =
+            "MAAAAAAAAAAAIYAAAAAAAAAAYAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAGP+1nZGVmYXVsdFGAa2V5gMCBlAAAAAAAAAABtEAAAAmJaAZh4MA=";
 
     private final List<Entry> log = new CopyOnWriteArrayList<>();
 
@@ -109,6 +114,59 @@ class ImportingStateMachineTest {
         assertThat(follower.protocol.getClusterId()).hasValue(CLUSTER_ID);
     }
 
+    @Test
+    void logOfFormat5IsImportedAndThenRefusesThatFormat() {
+        log.add(new Entry(1, createInitializationOfFormat5(CLUSTER_ID)));
+        var leader = new Replica();
+        leader.applyLog();
+        assertThat(leader.machine.hasAppliedOwnFormat()).isFalse();
+        assertThat(leader.protocol.getClusterId()).isEmpty();
+
+        leader.lead(2, Integer.MAX_VALUE);
+        await().atMost(TIMEOUT).until(() -> leader.wasLeader);
+
+        assertThat(leader.protocol.getClusterId()).hasValue(CLUSTER_ID);
+        assertThat(leader.machine.applyCommand(log.size(), 2, 0, 0, createBarrierOfFormat5()))
+                .get()
+                .asString()
+                .contains("earlier release: upgrade");
+    }
+
+    /** Release 0.5 has begun to import a log of 0.4, and has stopped before its last chunk or before its first snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importOfRelease05IsContinued(boolean isComplete) {
+        log.add(new Entry(1, createOldInitialization(List.of())));
+        log.add(new Entry(2, createBarrierOfFormat5()));
+        if (isComplete) {
+            ImportChunks.createCommands(List.of(Base64.getDecoder().decode(EMPTY_SNAPSHOT_OF_FORMAT_5)))
+                    .forEach(chunk -> log.add(new Entry(2, chunk)));
+            log.add(new Entry(2, createInitializationOfFormat5(CLUSTER_ID + 1)));
+        }
+        var leader = new Replica();
+        leader.applyLog();
+        assertThat(leader.machine.hasAppliedOwnFormat()).isFalse();
+
+        leader.lead(3, Integer.MAX_VALUE);
+        await().atMost(TIMEOUT).until(() -> leader.wasLeader);
+
+        assertThat(leader.protocol.getClusterId()).hasValue(isComplete ? CLUSTER_ID + 1 : CLUSTER_ID);
+    }
+
+    private static byte[] createBarrierOfFormat5() {
+        var writer = new BitWriter();
+        IntStream.of(5, 0, 0).forEach(writer::writeUnsigned);
+        return writer.toByteArray();
+    }
+
+    private static byte[] createInitializationOfFormat5(long clusterId) {
+        var writer = new BitWriter();
+        IntStream.of(5, 2).forEach(writer::writeUnsigned);
+        writer.writeLong(clusterId);
+        IntStream.of(32, 0).forEach(writer::writeUnsigned);
+        return writer.toByteArray();
+    }
+
     private static byte[] createOldInitialization(List<String> roster) {
         var writer = new BitWriter();
         writer.writeUnsigned(4);
@@ -176,7 +234,7 @@ class ImportingStateMachineTest {
 
         @Override
         public int getFormatVersion() {
-            return 5;
+            return FormatVersion.LATEST;
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.edgetopk.protocol.codec;
 
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,9 +14,20 @@ import java.util.function.Supplier;
 public final class BitReader {
     private final byte[] buffer;
     private long position;
+    private int formatVersion = FormatVersion.LATEST;
 
     public BitReader(byte[] buffer) {
         this.buffer = buffer;
+    }
+
+    /** Reads the version with which stored data starts. It applies to the rest of the data. */
+    public void readFormatVersion(String name) {
+        formatVersion = readInt(name, FormatVersion.FIRST_READABLE, FormatVersion.LATEST);
+    }
+
+    /** Returns the stored data's {@link FormatVersion}, by which a codec skips the fields that it lacks. */
+    public int getFormatVersion() {
+        return formatVersion;
     }
 
     public long readBits(int width) {

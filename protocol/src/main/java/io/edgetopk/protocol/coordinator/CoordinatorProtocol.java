@@ -231,12 +231,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
 
     /** Applies the next committed entry. */
     public Output handleCommitted(Stamp stamp, byte[] commandBytes, long nowMs) {
-        Command command = CommandCodec.decode(commandBytes);
-        Optional<String> refusal = Optional.empty();
-        if (command instanceof Command.Conditional conditional) {
-            refusal = state.revisions.findRefusal(conditional);
-            command = refusal.isEmpty() ? conditional.command() : new Command.Barrier(Command.Barrier.Cause.READ);
-        }
+        Command decoded = CommandCodec.decode(commandBytes);
+        Optional<String> refusal = decoded instanceof Command.Conditional conditional
+                ? state.revisions.findRefusal(conditional)
+                : Optional.empty();
+        Command command = state.revisions.resolveCondition(decoded);
         ReplicatedState.Result result = state.apply(stamp, command, runner);
         copies.removeExpired(nowMs);
         lastCommandError = refusal.orElse(result.error());

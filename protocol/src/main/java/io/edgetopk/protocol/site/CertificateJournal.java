@@ -141,7 +141,7 @@ final class CertificateJournal {
 
     /** Applies the checkpoint's changes to {@code offsets}. */
     private static Checkpoint readCheckpoint(BitReader reader, Map<Key, Long> offsets) {
-        reader.readInt("journal format version", FormatVersion.LATEST, FormatVersion.LATEST);
+        reader.readFormatVersion("journal format version");
         var checkpoint =
                 new Checkpoint(reader.readUnsigned(), CertificateCodec.readCertificate(reader, reader::readKey));
         for (KeyCount offset :

@@ -89,7 +89,7 @@ public record Registration(
     public static Registration fromBytes(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
         checkRange("registration marker", reader.readLong(), VERSION_MARKER, VERSION_MARKER);
-        reader.readInt("registration version", FormatVersion.LATEST, FormatVersion.LATEST);
+        reader.readFormatVersion("registration version");
         return new Registration(
                 reader.readLong(),
                 reader.readInt("generation"),

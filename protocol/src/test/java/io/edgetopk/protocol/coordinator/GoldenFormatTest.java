@@ -91,7 +91,7 @@ class GoldenFormatTest {
             assertThat(MessageCodec.decode(frame)).usingRecursiveComparison().isEqualTo(message);
             text.append(formatLine(message, frame));
         }
-        GoldenFile.assertContent(GoldenFile.getPath("golden/messages-5.txt"), text.toString());
+        GoldenFile.assertContent(GoldenFile.getPath("golden/messages-6.txt"), text.toString());
     }
 
     @Test
@@ -125,7 +125,7 @@ class GoldenFormatTest {
         Registration registration = new Registration(77, 2, true, 1, createCatalog(), LABELS, Set.of(5, 9));
         assertThat(Registration.fromBytes(registration.toBytes())).isEqualTo(registration);
         text.append(formatLine(registration, registration.toBytes()));
-        GoldenFile.assertContent(GoldenFile.getPath("golden/commands-5.txt"), text.toString());
+        GoldenFile.assertContent(GoldenFile.getPath("golden/commands-6.txt"), text.toString());
     }
 
     private static RankingCatalog createCatalog() {
@@ -160,7 +160,7 @@ class GoldenFormatTest {
                 List.of(new AnswerId(7, 2))));
         byte[] bytes = CommandCodec.encode(command);
         assertThat(CommandCodec.decode(bytes)).usingRecursiveComparison().isEqualTo(command);
-        GoldenFile.assertContent(GoldenFile.getPath("golden/closings-5.txt"), formatLine(command, bytes));
+        GoldenFile.assertContent(GoldenFile.getPath("golden/closings-6.txt"), formatLine(command, bytes));
     }
 
     private static String formatLine(Object value, byte[] bytes) {

@@ -34,6 +34,6 @@ class BackupCodecTest {
             text.append(
                     message.getClass().getSimpleName() + " " + HexFormat.of().formatHex(frame) + "\n");
         }
-        GoldenFile.assertContent(GoldenFile.getPath("golden/backup-messages-5.txt"), text.toString());
+        GoldenFile.assertContent(GoldenFile.getPath("golden/backup-messages-6.txt"), text.toString());
     }
 }

@@ -69,7 +69,7 @@ public final class Link {
         return peerCertificate;
     }
 
-    /** Returns true if the peer is a site or a coordinator of release 0.4 or older. */
+    /** Returns true if the peer is a site or a coordinator of an earlier release. */
     public boolean isPeerOfOldRelease() {
         return isPeerOfOldRelease;
     }

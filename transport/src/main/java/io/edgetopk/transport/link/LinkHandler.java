@@ -112,7 +112,8 @@ final class LinkHandler extends ChannelInboundHandlerAdapter {
             var certificate =
                     PeerCertificate.fromChain(tls.engine().getSession().getPeerCertificates());
             NodeIdentity peer = certificate.identity();
-            boolean isOldRelease = NodeCredentials.OLD_DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
+            boolean isOldRelease = NodeCredentials.OLD_DATAGRAM_LINK_PROTOCOLS.stream()
+                    .anyMatch(name -> name.equals(tls.applicationProtocol()));
             boolean hasDatagrams =
                     isOldRelease || NodeCredentials.DATAGRAM_LINK_PROTOCOL.equals(tls.applicationProtocol());
             if (!hasDatagrams && !NodeCredentials.MIRROR_LINK_PROTOCOL.equals(tls.applicationProtocol())) {

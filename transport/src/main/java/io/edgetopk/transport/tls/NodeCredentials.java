@@ -33,10 +33,10 @@ public final class NodeCredentials {
     public static final String MIRROR_LINK_PROTOCOL = "etk1";
 
     /** The ALPN name of links to a coordinator, which can also use datagrams. */
-    public static final String DATAGRAM_LINK_PROTOCOL = "etk3";
+    public static final String DATAGRAM_LINK_PROTOCOL = "etk4";
 
-    /** The same in releases 0.2 to 0.4, whose coordinators close the link of a later site without telling it why. */
-    public static final String OLD_DATAGRAM_LINK_PROTOCOL = "etk2";
+    /** The same in releases 0.5, and 0.2 to 0.4, whose coordinators close the link of a later site without telling it why. */
+    public static final List<String> OLD_DATAGRAM_LINK_PROTOCOLS = List.of("etk3", "etk2");
 
     private static final String PROTOCOL = "TLSv1.3";
 
@@ -159,7 +159,8 @@ public final class NodeCredentials {
                 ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
                 ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
                 serverRole == NodeRole.COORDINATOR
-                        ? List.of(DATAGRAM_LINK_PROTOCOL, OLD_DATAGRAM_LINK_PROTOCOL)
+                        ? Stream.concat(Stream.of(DATAGRAM_LINK_PROTOCOL), OLD_DATAGRAM_LINK_PROTOCOLS.stream())
+                                .toList()
                         : List.of(MIRROR_LINK_PROTOCOL));
     }
 }

@@ -126,7 +126,7 @@ public final class CommandCodec {
 
     public static Command decode(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
-        reader.readInt("log entry format version", FormatVersion.LATEST, FormatVersion.LATEST);
+        reader.readFormatVersion("log entry format version");
         CertifyCodec certifyCodec = new CertifyCodec();
         return switch (reader.readEnum(CommandType.class)) {
             case BARRIER -> new Barrier(reader.readEnum(Barrier.Cause.class));

@@ -51,6 +51,16 @@ public final class Revisions {
                         + revision.map(value -> " has revision=" + value).orElse(" does not exist"));
     }
 
+    /** Returns what {@code command} does in this state. A conditional one whose precondition fails is only a barrier. */
+    public Command resolveCondition(Command command) {
+        if (command instanceof Command.Conditional conditional) {
+            return findRefusal(conditional).isEmpty()
+                    ? conditional.command()
+                    : new Command.Barrier(Command.Barrier.Cause.READ);
+        }
+        return command;
+    }
+
     /** Call it after {@code command} has succeeded. */
     void handleCommand(Command command) {
         findObject(command).ifPresent(object -> {

@@ -35,6 +35,9 @@ public final class RollbackCheck {
     /** The sites of {@link #maxToldVersions} that have not reported in this term. */
     private final Set<String> unreportedIds = new TreeSet<>();
 
+    /** The sites of {@link #maxToldVersions} whose last session was with an earlier release. They may still run it. */
+    private final Set<String> importedIds = new TreeSet<>();
+
     private boolean isWithholding;
     private boolean hasRolledBackInTerm;
 
@@ -96,6 +99,12 @@ public final class RollbackCheck {
     /** Call it when the site's registered log has connected, after {@link #compareHello}. */
     void handleSession(SiteRecord site) {
         maxToldVersions.put(site.id, COMPARED);
+        importedIds.remove(site.id);
+    }
+
+    /** A site of an earlier release cannot report, so answers do not wait for it. Its first hello is still compared. */
+    void handleImport() {
+        importedIds.addAll(maxToldVersions.keySet());
     }
 
     /** The first tick of a session has the site's status. */
@@ -148,6 +157,7 @@ public final class RollbackCheck {
             writer.writeString(entry.getKey());
             writer.writeLong(entry.getValue());
             writer.writeBoolean(unreportedIds.contains(entry.getKey()));
+            writer.writeBoolean(importedIds.contains(entry.getKey()));
         });
     }
 
@@ -161,6 +171,9 @@ public final class RollbackCheck {
             if (reader.readBoolean()) {
                 unreportedIds.add(siteId);
             }
+            if (reader.getFormatVersion() >= 6 && reader.readBoolean()) {
+                importedIds.add(siteId);
+            }
         }
     }
 
@@ -168,7 +181,7 @@ public final class RollbackCheck {
     private List<SiteRecord> listVoters() {
         return sites.getAll().stream()
                 .filter(site -> site.lifecycle == SiteLifecycle.ACTIVE || site.lifecycle == SiteLifecycle.REJOINING)
-                .filter(site -> maxToldVersions.containsKey(site.id))
+                .filter(site -> maxToldVersions.containsKey(site.id) && !importedIds.contains(site.id))
                 .toList();
     }
 

@@ -69,7 +69,7 @@ public final class SnapshotCodec {
     public static ReplicatedState decode(byte[] bytes) {
         BitReader reader = new BitReader(bytes);
         ReplicatedState state = new ReplicatedState();
-        reader.readInt("snapshot format version", FormatVersion.LATEST, FormatVersion.LATEST);
+        reader.readFormatVersion("snapshot format version");
         state.setClusterId(reader.readLong(), reader.readInt("locatorBits", 1, Locators.MAX_BIT_COUNT));
         state.term = reader.readUnsigned();
         state.monotonicMs = reader.readLong();
