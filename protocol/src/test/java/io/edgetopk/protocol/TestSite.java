@@ -73,6 +73,9 @@ final class TestSite implements SiteLog, JournalStore {
     /** It takes effect at the next start. */
     int linkBytesPerSecond = 32_000;
 
+    /** It takes effect at the next start. */
+    long heapBytes = 2L << 30;
+
     Registration registration;
     SiteProtocol protocol;
     final Map<Integer, List<byte[]>> journal = new HashMap<>();
@@ -137,7 +140,10 @@ final class TestSite implements SiteLog, JournalStore {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
         protocol = new SiteProtocol(
-                new SiteSettings(id, linkBytesPerSecond, labels), this, this::readEpochMs, readClockMs(nowMs));
+                new SiteSettings(id, linkBytesPerSecond, labels, heapBytes),
+                this,
+                this::readEpochMs,
+                readClockMs(nowMs));
         protocol.restoreCertificates(this);
         protocol.getInputProgress().setSenders(() -> new SenderProgress(laggingSenderCount, awaitedLagMs, maxLagMs));
     }

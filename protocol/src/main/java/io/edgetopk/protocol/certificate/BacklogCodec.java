@@ -16,11 +16,14 @@ final class BacklogCodec {
     /** A raised border is expected to exceed the planned one by about this power of two less. */
     private static final int RAISED_BORDER_BITS = 3;
 
+    /** A bit of the dormant excess that no count reaches, so that the backlogs of format 5 keep their meaning. */
+    private static final long MEMORY_FULL_FLAG = 2 * Coverage.MAX_PROGRESS;
+
     private BacklogCodec() {}
 
     /** A tie key that equals that of {@code base} takes one bit, and one of its keys or of {@code addedKeys} an index. */
     static void writeBacklog(BitWriter writer, Backlog backlog, Certificate base, List<AddedKey> addedKeys) {
-        writer.writeUnsigned(backlog.dormantExcess());
+        writer.writeUnsigned(backlog.dormantExcess() | (backlog.isMemoryFull() ? MEMORY_FULL_FLAG : 0));
         writer.writeBoolean(backlog.raisedBorder() > 0);
         if (backlog.raisedBorder() > 0) {
             long border = base.getPlannedBorder();
@@ -41,9 +44,11 @@ final class BacklogCodec {
     }
 
     static Backlog readBacklog(BitReader reader, Certificate base, List<AddedKey> addedKeys) {
-        long dormantExcess = reader.readUnsigned();
+        long flaggedExcess = reader.readUnsigned();
+        long dormantExcess = flaggedExcess & ~MEMORY_FULL_FLAG;
+        boolean isMemoryFull = flaggedExcess != dormantExcess;
         if (!reader.readBoolean()) {
-            return new Backlog(0, null, dormantExcess, false);
+            return new Backlog(0, null, dormantExcess, false, isMemoryFull);
         }
         long border = base.getPlannedBorder();
         long raisedBorder = checkRange(
@@ -55,7 +60,7 @@ final class BacklogCodec {
         if (!reader.readBoolean()) {
             tieKey = reader.readBoolean() ? readTieKey(reader, listKnownKeys(base, addedKeys)) : null;
         }
-        return new Backlog(raisedBorder, tieKey, dormantExcess, reader.readBoolean());
+        return new Backlog(raisedBorder, tieKey, dormantExcess, reader.readBoolean(), isMemoryFull);
     }
 
     private static Key readTieKey(BitReader reader, List<Key> knownKeys) {

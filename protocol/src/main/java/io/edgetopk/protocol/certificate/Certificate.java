@@ -350,9 +350,9 @@ public record Certificate(
         return getEntryList().getCapacityUnits();
     }
 
-    /** Returns true if {@code capacity} may be what keeps the site from tracking another key. */
+    /** Returns true if {@code capacity}, or its own heap, may be what keeps the site from tracking another key. */
     public boolean isAtCapacity(int capacity) {
-        return getCapacityUnits() + Limits.MAX_KEY_UNITS > capacity;
+        return backlog.isMemoryFull() || getCapacityUnits() + Limits.MAX_KEY_UNITS > capacity;
     }
 
     /** Returns what this certificate implies once the window has passed its last event: every count is 0. */

@@ -183,7 +183,8 @@ public final class CertificateBuilder {
                 selection.raisedBorder,
                 selection.tieKey,
                 selection.dormantExcess,
-                isBacklogGrowing(draft, selection.raisedBorder, budget));
+                isBacklogGrowing(draft, selection.raisedBorder, budget),
+                selection.isMemoryFull);
         return new CertificateDiff(
                 draft.coverage(),
                 draft.progressPerTick(),

@@ -1,14 +1,22 @@
 package io.edgetopk.site.storage;
 
+import io.edgetopk.protocol.ranking.RecordProjection;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.table.KeyColumn;
 import io.edgetopk.site.storage.table.KeyDictionary;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -30,6 +38,13 @@ final class BatchLimits {
     private static final int ID_BYTES = 4;
     private static final int WEIGHT_BYTES = 6;
     private static final int PANE_BYTES = 3;
+
+    // The heap that one log record takes for each of its panes until the deltas are merged: once, and in each ranking.
+    private static final int DELTA_BYTES = 56;
+    private static final int DELTA_REFERENCE_BYTES = 16;
+
+    /** Those deltas have no copies, so they may take more than the log frame. */
+    private static final int PANE_BYTES_PER_EVENT_BYTE = 2;
 
     private BatchLimits() {}
 
@@ -54,7 +69,12 @@ final class BatchLimits {
                             + (hasPanes && windowSelections.add(selection) ? PANE_BYTES : 0);
             logBytes += (long) bytesPerEvent * column.getCounted().cardinality();
         }
-        if (logBytes > maxEventBytes) {
+        long paneBytes = estimatePaneBytes(batch, counts, PANE_BYTES_PER_EVENT_BYTE * maxEventBytes);
+        if (paneBytes > PANE_BYTES_PER_EVENT_BYTE * maxEventBytes) {
+            return Optional.of("the batch's times are spread over so many steps of windows that its counts can take "
+                    + paneBytes + " bytes, and the site's heap allows " + PANE_BYTES_PER_EVENT_BYTE * maxEventBytes
+                    + "; send smaller batches, sort them by time, or raise -Xmx");
+        } else if (logBytes > maxEventBytes) {
             return Optional.of("the batch can take " + logBytes
                     + " bytes in the log, for all rankings together, and the site's heap allows " + maxEventBytes
                     + "; send smaller batches, or raise -Xmx");
@@ -79,6 +99,47 @@ final class BatchLimits {
         }
         long usableBytes = disk.getUsableBytes();
         return usableBytes >= MIN_CHECKED_BYTES && exceedsNewKeyLimit(keyColumns, counts.getDictionary(), usableBytes);
+    }
+
+    /** Returns the heap that the batch can take in the panes of sliding windows, or 0 if it is too small to reach {@code maxBytes}. */
+    private static long estimatePaneBytes(EventBatch batch, Counts counts, long maxBytes) {
+        long maxBytesPerEvent = (long) (DELTA_BYTES + DELTA_REFERENCE_BYTES)
+                * counts.getRankings().size();
+        if (batch.getStatedTimesMs() == null || batch.getEventCount() * maxBytesPerEvent <= maxBytes) {
+            return 0;
+        }
+        List<LongSummaryStatistics> secondsByRecord = summarizeSeconds(batch);
+        Map<RecordProjection, Long> deltaCounts = new HashMap<>();
+        long referenceCount = 0;
+        for (RankingCounts ranking : counts.getRankings()) {
+            if (ranking.getDefinition().window() instanceof Window.Sliding window) {
+                long paneCount = 0;
+                for (LongSummaryStatistics seconds : secondsByRecord) {
+                    long spanMs = Math.min(window.durationMs(), 1000 * (seconds.getMax() - seconds.getMin()));
+                    paneCount += Math.min(seconds.getCount(), spanMs / window.stepMs() + 1);
+                }
+                RecordProjection projection = ranking.getDefinition().projection();
+                paneCount = Math.min(
+                        paneCount, batch.getColumn(projection).getCounted().cardinality());
+                deltaCounts.merge(projection, paneCount, Math::max);
+                referenceCount += paneCount;
+            }
+        }
+        return DELTA_REFERENCE_BYTES * referenceCount
+                + DELTA_BYTES * deltaCounts.values().stream().reduce(0L, Long::sum);
+    }
+
+    /** Returns the distinct seconds of the events of each log record. */
+    private static List<LongSummaryStatistics> summarizeSeconds(EventBatch batch) {
+        List<LongSummaryStatistics> summaries = new ArrayList<>();
+        for (int start = 0; start < batch.getEventCount(); start += LogRecords.MAX_ID_COUNT) {
+            var seconds = new LongOpenHashSet();
+            for (int index = start; index < Math.min(batch.getEventCount(), start + LogRecords.MAX_ID_COUNT); index++) {
+                seconds.add(batch.getEventTimeMs(index) / 1000);
+            }
+            summaries.add(seconds.longStream().summaryStatistics());
+        }
+        return summaries;
     }
 
     private static long sumKeyBytes(Set<KeyColumn> keyColumns) {

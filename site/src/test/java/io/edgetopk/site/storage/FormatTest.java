@@ -165,7 +165,7 @@ final class FormatTest {
         var disk = new MemoryDisk();
         disk.createFile(RUN_NAME).write(0, bytes, 0, bytes.length);
 
-        Run run = Run.open(disk, RUN_NAME, ColumnSelector.NONE, Integer.MAX_VALUE);
+        Run run = Run.open(disk, RUN_NAME, ColumnSelector.NONE);
 
         assertThat(run.findValues(List.of(new RunKey(7, "a".repeat(40).getBytes(UTF_8))))[0])
                 .containsExactly(300);

@@ -146,7 +146,8 @@ final class SiteTable {
     /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
     List<RankedSite> listFullSites(int siteCapacity) {
         return IntStream.range(0, sites.length)
-                .filter(row -> usedUnits[row] + Limits.MAX_KEY_UNITS > siteCapacity)
+                .filter(row -> usedUnits[row] + Limits.MAX_KEY_UNITS > siteCapacity
+                        || sites[row].certificate.backlog().isMemoryFull())
                 .mapToObj(row -> sites[row])
                 .toList();
     }

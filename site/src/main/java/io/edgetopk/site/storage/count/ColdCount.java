@@ -143,6 +143,28 @@ final class ColdCount {
         return retained;
     }
 
+    /** Returns the first pane that is not from a merge and follows at least {@code paneCount} others, or {@link Long#MAX_VALUE}. */
+    long findPaneAfter(int paneCount) {
+        for (int index = VALUES_PER_PANE * paneCount; index < parts.size(); index += VALUES_PER_PANE) {
+            if (!CutScope.isFromMerge(parts.getLong(index))) {
+                return parts.getLong(index);
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Moves the counts of all later panes to {@code pane}, except those from merges. That changes no cut which starts by {@code pane} and has no end. */
+    ColdCount joinPanesFrom(long pane) {
+        LongPredicate isJoined = other -> other >= pane && !CutScope.isFromMerge(other);
+        var joined = new ColdCount(cutWatermark);
+        for (int index = 0; index < parts.size(); index += VALUES_PER_PANE) {
+            if (isJoined.test(parts.getLong(index))) {
+                joined.addCount(pane, parts.getLong(index + 1), parts.getLong(index + 2));
+            }
+        }
+        return retainPanes(isJoined.negate()).add(joined);
+    }
+
     private void addPart(ColdCount source, int index) {
         addCount(source.parts.getLong(index), source.parts.getLong(index + 1), source.getUnsealed(index, cutWatermark));
     }

@@ -21,16 +21,19 @@ final class ColdCountCache {
 
     private static final long ENTRY_OVERHEAD_BYTES = 176;
 
+    /** The counts of a key's later panes are kept as one sum, so it is read again once these have expired. */
+    private static final int MAX_SEPARATE_PANES = 64;
+
     /** Bounds the values that are in memory at once. Those of one key take up to 86 kB. */
     private static final int KEYS_PER_READ = 256;
 
-    /** A key's count in the first {@code spillCount} spills. */
-    private record Entry(ColdCount count, long spillCount) {}
+    /** A key's count in the first {@code spillCount} spills, for the cuts that start by {@code maxFirstPane}. */
+    private record Entry(ColdCount count, long spillCount, long maxFirstPane) {}
 
-    /** {@code baseCount} is the key's count in the spills that need not be read. */
-    private record Lookup(int index, Key key, RunKey runKey, ColdCount baseCount) {}
+    /** {@code base} has the key's count in the spills that need not be read. */
+    private record Lookup(int index, Key key, RunKey runKey, Entry base) {}
 
-    private static final Entry EMPTY_ENTRY = new Entry(new ColdCount(0), 0);
+    private static final Entry EMPTY_ENTRY = new Entry(new ColdCount(0), 0, Long.MAX_VALUE);
 
     private final CountContext context;
     private final RunSet runSet;
@@ -67,7 +70,7 @@ final class ColdCountCache {
     /** Returns the part of the key's count at the view's cut that is in runs, or null if that takes a read. */
     @Nullable
     Long findCount(CountView view, Key key) {
-        Entry entry = entries.get(key);
+        Entry entry = findEntry(view, key);
         return entry != null && entry.spillCount() == view.spillCount()
                 ? entry.count().getSealed(view.scope())
                 : null;
@@ -78,12 +81,12 @@ final class ColdCountCache {
         Map<Long, List<Lookup>> lookupsByFirstSpill = new TreeMap<>();
         for (int index = 0; index < keys.size(); index++) {
             Key key = keys.get(index);
-            Entry cached = entries.get(key);
+            Entry cached = findEntry(view, key);
             Entry base = cached != null && endsBetweenRuns(view, cached) ? cached : EMPTY_ENTRY;
             byte[] bytes = key.toByteArray();
             lookupsByFirstSpill
                     .computeIfAbsent(base.spillCount(), unused -> new ArrayList<>())
-                    .add(new Lookup(index, key, new RunKey(context.hasher().computeHash(bytes), bytes), base.count()));
+                    .add(new Lookup(index, key, new RunKey(context.hasher().computeHash(bytes), bytes), base));
         }
         long[] counts = new long[keys.size()];
         for (Map.Entry<Long, List<Lookup>> group : lookupsByFirstSpill.entrySet()) {
@@ -109,13 +112,26 @@ final class ColdCountCache {
                 lookups.stream().map(Lookup::runKey).toList());
         for (int index = 0; index < values.length; index++) {
             Lookup lookup = lookups.get(index);
-            ColdCount count =
-                    lookup.baseCount().retainPanes(pane -> pane >= view.scope().firstPane());
+            ColdCount count = lookup.base()
+                    .count()
+                    .retainPanes(pane -> pane >= view.scope().firstPane());
             count = values[index] == null ? count : count.add(ColdCount.fromValues(values[index]));
             counts[lookup.index()] = count.getSealed(view.scope());
-            putEntry(lookup.key(), new Entry(count, view.spillCount()));
+            long joinedPane =
+                    view.scope().endPane() == Long.MAX_VALUE ? count.findPaneAfter(MAX_SEPARATE_PANES) : Long.MAX_VALUE;
+            putEntry(
+                    lookup.key(),
+                    new Entry(
+                            joinedPane == Long.MAX_VALUE ? count : count.joinPanesFrom(joinedPane),
+                            view.spillCount(),
+                            Math.min(joinedPane, lookup.base().maxFirstPane())));
         }
         evictEntries();
+    }
+
+    private @Nullable Entry findEntry(CountView view, Key key) {
+        Entry entry = entries.get(key);
+        return entry != null && view.scope().firstPane() <= entry.maxFirstPane() ? entry : null;
     }
 
     /** Returns false if a merge has joined spills that {@code entry} includes with later ones. */

@@ -56,10 +56,6 @@ public final class Counts implements Closeable {
     private @Nullable Spill spill;
     private int nextNumber;
     private long usedBytesAtSpill;
-
-    /** The least {@link #getHeapBytes} since a replay has last merged the deltas. */
-    private long mergedHeapBytes;
-
     private boolean hasDeletionSinceSpill;
 
     /** Has no ranking. */
@@ -110,7 +106,7 @@ public final class Counts implements Closeable {
         buffersByProjection
                 .values()
                 .retainAll(getRankings().stream().map(RankingCounts::getBuffer).toList());
-        context.shares().setRankingCount(rankingsByNumber.size());
+        context.shares().setCounts(rankingsByNumber.size(), buffersByProjection.size());
         rankingsById.clear();
         getRankings().forEach(ranking -> rankingsById.putIfAbsent(ranking.getRankingId(), ranking));
         for (RankingCatalog.Entry entry : catalog.allEntries()) {
@@ -314,13 +310,6 @@ public final class Counts implements Closeable {
         if (eventCount >= maxEventCount) {
             buffersByProjection.values().forEach(ProjectionBuffer::startSort);
         }
-        // Events with many different panes still make small deltas, which the site had merged meanwhile.
-        long maxGrowthBytes = context.shares().getMaxRetainedBytes();
-        mergedHeapBytes = Math.min(mergedHeapBytes, getHeapBytes());
-        if (getHeapBytes() > mergedHeapBytes + maxGrowthBytes) {
-            getRankings().forEach(RankingCounts::mergeDeltasNow);
-            mergedHeapBytes = getHeapBytes();
-        }
     }
 
     public void restoreBuffers() {
@@ -367,7 +356,7 @@ public final class Counts implements Closeable {
                 totals.getDefinition().projection(), unused -> new ProjectionBuffer(context));
         var ranking = new RankingCounts(context, number, rankingId, totals, dictionary, buffer);
         rankingsByNumber.put(number, ranking);
-        context.shares().setRankingCount(rankingsByNumber.size());
+        context.shares().setCounts(rankingsByNumber.size(), buffersByProjection.size());
         rankingsById.putIfAbsent(rankingId, ranking);
         return ranking;
     }

@@ -23,6 +23,10 @@ public final class ProjectionBuffer {
     /** About the most that is sorted within the second-level cache. */
     static final int REPLAY_CAPACITY = 1 << 20;
 
+    // The heap of a target with its lists of events, and of each of its panes.
+    private static final int BYTES_PER_TARGET = 272;
+    private static final int BYTES_PER_PANE = 28;
+
     private record Pane(RankingCounts ranking, long start) {}
 
     private record TargetDelta(int targetIndex, Delta delta) {}
@@ -41,7 +45,7 @@ public final class ProjectionBuffer {
 
     private Map<List<Pane>, Integer> targetIndexes = new HashMap<>();
 
-    private int targetPaneCount;
+    private long targetBytes;
 
     /** The {@link CutScope#revision} of the latest event in {@link #buffer}. */
     private long watermark;
@@ -55,7 +59,7 @@ public final class ProjectionBuffer {
 
     /** Call it before the first {@link #addTarget} of a log record. Events with many different panes take far more than their ids. */
     public void startRecord() {
-        if (targetPaneCount > shares.getMaxBufferedPanes()) {
+        if (targetBytes > shares.getMaxTargetBytes()) {
             flush();
         }
     }
@@ -74,7 +78,7 @@ public final class ProjectionBuffer {
         }
         return targetIndexes.computeIfAbsent(target, added -> {
             targets.add(added);
-            targetPaneCount += added.size();
+            targetBytes += BYTES_PER_TARGET + (long) BYTES_PER_PANE * added.size();
             return targets.size() - 1;
         });
     }
@@ -117,7 +121,7 @@ public final class ProjectionBuffer {
         distributeDeltas(sortEvents(buffer, watermark));
         targets = new ArrayList<>();
         targetIndexes = new HashMap<>();
-        targetPaneCount = 0;
+        targetBytes = 0;
     }
 
     void startSort() {

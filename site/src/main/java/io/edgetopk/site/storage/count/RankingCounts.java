@@ -425,15 +425,6 @@ public final class RankingCounts {
         }
     }
 
-    /** Merges the deltas that are due on this thread, unless a merge is running. */
-    synchronized void mergeDeltasNow() {
-        if (deltaMerge == null) {
-            var merger = new DeltaMerger();
-            table.listDueMerges(getCutWatermark())
-                    .forEach(part -> table.replaceDeltas(part, merger.mergeDeltas(part.deltas())));
-        }
-    }
-
     /** Returns the first pane that is still needed, which none is once the ranking is deleted. */
     long getFirstNeededPane() {
         return closed ? Long.MAX_VALUE : getWindowStartMs();

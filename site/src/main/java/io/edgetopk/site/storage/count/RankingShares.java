@@ -8,9 +8,6 @@ final class RankingShares {
     /** An id and a weight, in lists that have room to grow. */
     private static final int BYTES_PER_BUFFERED_EVENT = 20;
 
-    /** A target with one pane, and its lists of events. */
-    private static final int BYTES_PER_BUFFERED_PANE = 300;
-
     /** A key in each result of a {@link KeyScan}, among its grown keys, and in a {@link LargeColdKeys} selection. */
     private static final int BYTES_PER_EXTRA_KEY = 600;
 
@@ -20,14 +17,16 @@ final class RankingShares {
     private final long heapBytes;
     private final SharedLimit coldCounts;
     private volatile int rankingCount = 1;
+    private volatile int bufferCount = 1;
 
     RankingShares(long heapBytes) {
         this.heapBytes = heapBytes;
         coldCounts = new SharedLimit(HeapShare.COLD_COUNTS.computeBytes(heapBytes));
     }
 
-    void setRankingCount(int count) {
-        rankingCount = Math.max(1, count);
+    void setCounts(int newRankingCount, int newBufferCount) {
+        rankingCount = Math.max(1, newRankingCount);
+        bufferCount = Math.max(1, newBufferCount);
     }
 
     /** Returns the limit on the bytes of all {@link ColdCountCache}s. */
@@ -42,26 +41,26 @@ final class RankingShares {
 
     /** Returns how many events a {@link ProjectionBuffer} may hold. */
     int getMaxBufferedEvents() {
-        return divideShare(HeapShare.EVENT_BUFFERS, 2 * BYTES_PER_BUFFERED_EVENT);
+        return divideShare(HeapShare.EVENT_BUFFERS, bufferCount, 2 * BYTES_PER_BUFFERED_EVENT);
     }
 
-    /** Returns how many panes the targets of a {@link ProjectionBuffer} may have. */
-    int getMaxBufferedPanes() {
-        return divideShare(HeapShare.EVENT_BUFFERS, 2 * BYTES_PER_BUFFERED_PANE);
+    /** Returns how many bytes the targets of a {@link ProjectionBuffer} may take. */
+    int getMaxTargetBytes() {
+        return divideShare(HeapShare.EVENT_BUFFERS, bufferCount, 2);
     }
 
     /** Returns how many keys the searches of one ranking may keep besides those that it tracks. */
     int getMaxExtraKeys() {
-        return divideShare(HeapShare.SEARCH_RESULTS, BYTES_PER_EXTRA_KEY);
+        return divideShare(HeapShare.SEARCH_RESULTS, rankingCount, BYTES_PER_EXTRA_KEY);
     }
 
     /** Returns how many large counts a small run may keep in memory. */
     int getMaxListedHashes() {
-        return divideShare(HeapShare.LARGE_COUNTS, BYTES_PER_LISTED_HASH);
+        return divideShare(HeapShare.LARGE_COUNTS, rankingCount, BYTES_PER_LISTED_HASH);
     }
 
-    private int divideShare(HeapShare share, int bytesPerItem) {
-        long count = share.computeBytes(heapBytes) / rankingCount / bytesPerItem;
+    private int divideShare(HeapShare share, int userCount, int bytesPerItem) {
+        long count = share.computeBytes(heapBytes) / userCount / bytesPerItem;
         return (int) Math.max(1, Math.min(Integer.MAX_VALUE, count));
     }
 }

@@ -35,7 +35,12 @@ public final class Run {
         this.file = file;
     }
 
-    public static Run open(Disk disk, String name, ColumnSelector selector, int maxListedHashes) throws IOException {
+    public static Run open(Disk disk, String name, ColumnSelector selector) throws IOException {
+        return open(disk, name, selector, Integer.MAX_VALUE);
+    }
+
+    /** See {@link LargeCounts#limitForRun}. */
+    static Run open(Disk disk, String name, ColumnSelector selector, int maxListedHashes) throws IOException {
         RunFile named = RunFile.open(disk, name, maxListedHashes);
         RunReference source = named.reference;
         if (source == null) {

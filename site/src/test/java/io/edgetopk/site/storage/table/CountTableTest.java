@@ -104,7 +104,7 @@ final class CountTableTest {
         var directory = new StoreDirectory(new MemoryDisk(), Runnable::run);
         var entries = new HashOrderCursor(dictionary, Integer.MIN_VALUE, Integer.MAX_VALUE, id -> new long[] {id + 1});
         RunWriter.writeAndSync(directory, RUN_NAME, entries, 0, 0);
-        Run run = Run.open(directory.getDisk(), RUN_NAME, ColumnSelector.NONE, Integer.MAX_VALUE);
+        Run run = Run.open(directory.getDisk(), RUN_NAME, ColumnSelector.NONE);
         for (int id : ids) {
             byte[] key = keys.get(id).getBytes(UTF_8);
             assertThat(run.findValues(List.of(new RunKey(hasher.computeHash(key), key)))[0])
