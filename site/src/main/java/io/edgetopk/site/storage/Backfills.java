@@ -70,7 +70,7 @@ final class Backfills {
             isRunning |= ranking.needsBackfill();
             if (ranking.needsBackfill()
                     && ranking.getFirst() <= state.getWatermark() + 1
-                    && ranking.getBackfillStartMs() > 0
+                    && !isAwaitingWindowStart(ranking)
                     && !scans.containsKey(ranking)) {
                 scans.put(ranking, retained.startBackfillScan(ranking.getDefinition(), ranking.getBackfillStartMs()));
             }
@@ -136,6 +136,11 @@ final class Backfills {
             return false;
         }
         return true;
+    }
+
+    /** A window has no start until its first cut, and would count records of any age. A closing period has it in its definition. */
+    private static boolean isAwaitingWindowStart(RankingCounts ranking) {
+        return !ranking.getDefinition().window().isAllTime() && !ranking.isClosing() && ranking.getWindowStartMs() == 0;
     }
 
     private void startNextRead() {

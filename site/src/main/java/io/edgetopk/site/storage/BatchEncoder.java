@@ -47,7 +47,7 @@ final class BatchEncoder {
     /** Writes the {@code records}, which are indexes into {@code batch}, for each of {@code rankings}. */
     void writeRecords(EventBatch batch, int[] records, List<RankingCounts> rankings) {
         for (RankingCounts ranking : rankings) {
-            if (ranking.getDefinition().window() instanceof Window.Closing closing) {
+            if (ranking.getDefinition().window() instanceof Window.Closing closing && !ranking.needsBackfill()) {
                 closeLatePanes(batch, records, ranking, closing);
             }
         }
@@ -100,7 +100,7 @@ final class BatchEncoder {
 
     /**
      * The first event that is saved after its period's grace and the closing delay closes that period permanently, so that it has exactly
-     * its events up to one watermark, even if the clock goes back.
+     * its events up to one watermark, even if the clock goes back. A closed pane takes no backfill either, so none closes during one.
      */
     private void closeLatePanes(EventBatch batch, int[] records, RankingCounts ranking, Window.Closing closing) {
         long lateBeforeMs = closing.getPaneStartMs(
@@ -111,12 +111,12 @@ final class BatchEncoder {
         Set<Long> panes = new TreeSet<>();
         for (int record : records) {
             long timeMs = batch.getEventTimeMs(record);
-            if (timeMs < lateBeforeMs && timeMs >= ranking.getWindowStartMs()) {
+            if (timeMs < lateBeforeMs && timeMs >= closing.startMs()) {
                 panes.add(closing.getPaneStartMs(timeMs));
             }
         }
         panes.stream()
-                .filter(pane -> pane > 0 && !ranking.isPaneClosed(pane))
+                .filter(pane -> !ranking.isPaneClosed(pane))
                 .forEach(pane -> LogRecords.writePaneClose(output, ranking.getNumber(), pane));
     }
 

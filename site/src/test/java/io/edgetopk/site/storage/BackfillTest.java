@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BackfillTest {
@@ -267,6 +268,70 @@ final class BackfillTest {
         assertThat(closing.getCoverage().windowStartMs()).isEqualTo(START_MS);
         assertThat(closing.getCoverage().first()).isEqualTo(1);
         checkCounts(closing);
+    }
+
+    /** The late record belongs to an earlier period, or to the ranking's first one after its grace. */
+    @ParameterizedTest
+    @CsvSource({"100000, -7200000", "3700000, 1000"})
+    void lateRecordDoesNotEndTheBackfillOfAPeriod(long savedAfterMs, long eventAfterMs) {
+        commitSeconds(0, 100);
+        createRanking(Map.of("window", "hour"));
+        sealCut(START_MS);
+        runStep();
+
+        long savedAtMs = START_MS + savedAfterMs;
+        fixture.commitGroup(createBatch(savedAtMs, List.of(new Row(START_MS + eventAfterMs, List.of("/late")))));
+        finishBackfill();
+
+        Cut closing = fixture.store.sealCut(
+                catalog.findClosingEntry(NAME).orElseThrow().id(), START_MS);
+        assertThat(closing.getCoverage().first()).isEqualTo(1);
+        assertThat(closing.getCoverage().lacksInput()).isFalse();
+        checkCounts(closing);
+    }
+
+    @Test
+    void recordOfAnEarlierPeriodDoesNotKeepAFailedBackfillFromResuming() throws IOException {
+        commitSeconds(0, 100);
+        createRanking(Map.of("window", "hour"));
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+        sealCut(START_MS);
+        finishBackfill();
+        fixture.disk.setCapacityBytes(Long.MAX_VALUE);
+        fixture.store.maintain();
+        fixture.finishTasks();
+        assertThat(fixture.commitGroup(createBatch(NOW_MS, List.of(new Row(START_MS - 7_200_000, List.of("/late"))))))
+                .allMatch(AppendResult.Saved.class::isInstance);
+
+        fixture.restartAfterPowerLoss();
+        sealCut(START_MS);
+        finishBackfill();
+
+        int closingId = catalog.findClosingEntry(NAME).orElseThrow().id();
+        assertThat(fixture.store.sealCut(closingId, START_MS).getCoverage().first())
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1m", "hour"})
+    void explicitBackfillWaitsForTheWindowStartAndCountsNoOlderRecord(String window) {
+        long timeMs = NOW_MS - 10_000;
+        commitAndRetain(
+                createBatch(
+                        timeMs, List.of(new Row(timeMs - 86_400_000, List.of("/old")), new Row(timeMs, List.of("/a")))),
+                timeMs);
+        createRanking(Map.of("window", window, "backfill", "30s"));
+        for (int attempt = 0; attempt < 10; attempt++) {
+            fixture.finishTasks();
+            if (fixture.store.appendBackfillStep(() -> false, () -> {})) {
+                fixture.store.commit();
+            }
+        }
+
+        sealCut(NOW_MS - 60_000);
+        finishBackfill();
+
+        assertThat(checkCut(NOW_MS - 60_000).getEventCounts()).isEqualTo(new EventCounts(1, 0, 0));
     }
 
     private void createRanking(Map<String, ?> fields) {
