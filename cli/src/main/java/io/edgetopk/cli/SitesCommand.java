@@ -49,7 +49,7 @@ final class SitesCommand {
             String labels = registered.labels().isEmpty() ? null : TerminalText.formatLabels(registered.labels());
             if (site == null
                     || (site.state() == TopK.SiteState.RETIRED && registered.state() == TopK.SiteState.ACTIVE)) {
-                // No ranking selects the site, so it reports no watermark.
+                // No ranking selects the site, or it has not reported since a rebuild or a restore.
                 sites.add(registered);
                 table.addRow(
                         registered.id(),
@@ -149,8 +149,7 @@ final class SitesCommand {
                 .toList();
         var sites = new TreeMap<String, TopK.Site>();
         for (RankingList.Ranking ranking : rankings) {
-            client.get("/v1/rankings/" + ranking.name() + "/prefix?limit=1", TopK.class)
-                    .sites()
+            fetchSites(client, ranking)
                     .forEach(site -> sites.merge(
                             site.id(),
                             site,
@@ -160,6 +159,16 @@ final class SitesCommand {
             }
         }
         return sites;
+    }
+
+    /** A rebuilt or restored cluster has no prefix until every site has reported, and no view until a majority has. */
+    private static List<TopK.Site> fetchSites(AdminClient client, RankingList.Ranking ranking) throws IOException {
+        if (ranking.scope() == null) {
+            return List.of();
+        }
+        String resource = ranking.version() == null && ranking.scope() == TopK.Scope.REACHABLE ? "/current" : "/prefix";
+        return client.get("/v1/rankings/" + ranking.name() + resource + "?limit=1", TopK.class)
+                .sites();
     }
 
     private static String getResource(String siteId) {

@@ -56,6 +56,8 @@ class GroupStartTest {
             TopK current = cluster.awaitAnswer("c1", "/v1/topk/current", any -> true);
 
             assertThat(current.excludedSites()).contains("s1");
+            await().atMost(TestCoordinators.TIMEOUT)
+                    .until(() -> sendGetOnce(cluster, "/readyz").statusCode() == 200);
             await().atMost(TestCoordinators.TIMEOUT).until(() -> {
                 HttpResponse<String> response = sendGetOnce(cluster, "/v1/topk");
                 assertThat(response.statusCode()).isEqualTo(503);

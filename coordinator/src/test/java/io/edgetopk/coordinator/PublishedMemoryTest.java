@@ -71,7 +71,8 @@ class PublishedMemoryTest {
                     state.expiry(),
                     state.sites(),
                     1,
-                    state.periods()));
+                    state.periods(),
+                    AppliedState.INITIAL.queries()));
         }
         int keptCount = 0;
         while (states.findState(19 - keptCount).isPresent()) {

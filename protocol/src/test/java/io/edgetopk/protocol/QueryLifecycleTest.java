@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
+import io.edgetopk.protocol.coordinator.query.QueryView;
 import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.OmittedSettings;
@@ -62,6 +63,21 @@ class QueryLifecycleTest {
         cluster.runFor(120_000);
         cluster.commit(Commands.createBarrier());
         assertThat(getQueries().findStatus("q")).isEmpty();
+    }
+
+    /** A replica serves the view at the leader's applied index, although it may have applied more. */
+    @Test
+    void viewOfAnEntryIsUnaffectedByLaterEntries() {
+        loseSite();
+        commit(QueryCommand.ofStart("q", QUERY));
+        QueryView whileRunning = getQueries().captureView();
+        runWithMaintenance(15_000);
+        QueryView afterEnd = getQueries().captureView();
+        commit(QueryCommand.ofCancel("q"));
+
+        assertThat(whileRunning.findStatus("q")).contains(new QueryStatus(QUERY, 0, null));
+        assertThat(afterEnd.findStatus("q").orElseThrow().result()).isNotNull();
+        assertThat(getQueries().captureView().findStatus("q")).isEmpty();
     }
 
     @Test

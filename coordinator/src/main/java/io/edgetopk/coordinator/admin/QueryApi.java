@@ -66,9 +66,11 @@ public final class QueryApi {
     }
 
     private CompletableFuture<Response> getRetention(Request request) {
-        return readProtocol(request, protocol -> Map.entry(protocol.getCatalog(), protocol.getRetainedBytes()))
-                .thenApply(state -> QueryRequests.convertRetention(requireRetention(state.getKey(), 404))
-                        .withSiteBytes(state.getValue()))
+        return reader.readCounts(request)
+                .thenApply(state -> QueryRequests.convertRetention(
+                        requireRetention(state.queries().catalog(), 404)))
+                .thenCompose(retention -> driver.readProtocol(CoordinatorProtocol::getRetainedBytes)
+                        .thenApplyAsync(retention::withSiteBytes, request.getExecutor()))
                 .thenApply(retention -> Response.ofJson(200, Json.toBytes(retention)));
     }
 
@@ -102,7 +104,8 @@ public final class QueryApi {
 
     private CompletableFuture<Response> getAnswer(Request request) {
         String queryId = request.getPathParameter("id");
-        return readProtocol(request, protocol -> protocol.getQueries().findStatus(queryId))
+        return reader.readCounts(request)
+                .thenApply(state -> state.queries().findStatus(queryId))
                 .thenApply(status -> status.orElseThrow(() -> new HttpException(
                         404,
                         "unknown_query",
@@ -117,17 +120,11 @@ public final class QueryApi {
                 .thenApply(ignored -> AdminApi.createResponse("cancelled the query"));
     }
 
-    /** Applies {@code function} to a state that is at least as new as any that was read before. */
-    private <T> CompletableFuture<T> readProtocol(Request request, Function<CoordinatorProtocol, T> function) {
-        return reader.readCounts(request)
-                .thenCompose(state -> driver.readProtocol(function))
-                .thenApplyAsync(Function.identity(), request.getExecutor());
-    }
-
     /** {@code commandFactory} gets the catalog after a barrier. */
     private CompletableFuture<?> runCommand(Request request, Function<RankingCatalog, QueryCommand> commandFactory) {
         return HttpFailures.mapNotCurrent(replica.awaitBarrier())
-                .thenCompose(ignored -> readProtocol(request, CoordinatorProtocol::getCatalog))
+                .thenCompose(ignored -> reader.readCounts(request))
+                .thenApply(state -> state.queries().catalog())
                 .thenCompose(catalog ->
                         AdminApi.checkClientIsWaiting(request).thenApply(ignored -> commandFactory.apply(catalog)))
                 .thenCompose(command -> HttpFailures.mapUnavailable(

@@ -11,6 +11,7 @@ import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.period.ClockReading;
 import io.edgetopk.protocol.coordinator.period.PeriodState;
+import io.edgetopk.protocol.coordinator.query.QueryView;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,7 +48,8 @@ public record AppliedState(
         LeaderTime expiry,
         List<RegisteredSite> sites,
         int catalogVersion,
-        PeriodState periods) {
+        PeriodState periods,
+        QueryView queries) {
 
     public static final AppliedState INITIAL = new AppliedState(
             -1,
@@ -61,7 +63,8 @@ public record AppliedState(
             new LeaderTime(0, 0),
             List.of(),
             0,
-            PeriodState.INITIAL);
+            PeriodState.INITIAL,
+            QueryView.EMPTY);
 
     public ClockReading clock() {
         return periods.clock();
@@ -81,7 +84,8 @@ public record AppliedState(
     public Optional<String> findNotReadyReason() {
         boolean isReady = (rankings.isEmpty() || isWithholdingAnswers)
                 ? clusterId != null
-                : rankings.values().stream().anyMatch(ranking -> ranking.answer() != null);
+                : rankings.values().stream()
+                        .anyMatch(ranking -> ranking.answer() != null || ranking.currentAnswer() != null);
         return isReady ? Optional.empty() : Optional.of(unavailableReason);
     }
 
@@ -109,7 +113,8 @@ public record AppliedState(
                 expiry,
                 sites,
                 catalogVersion,
-                periods);
+                periods,
+                queries);
     }
 
     public Set<Integer> collectRankingIds() {
@@ -157,6 +162,7 @@ public record AppliedState(
                 new LeaderTime(stamp == null ? 0 : stamp.term(), protocol.getAnswerExpiryMs()),
                 nextPeriods.sites(),
                 protocol.getCatalog().version(),
-                nextPeriods);
+                nextPeriods,
+                protocol.getQueries().captureView());
     }
 }

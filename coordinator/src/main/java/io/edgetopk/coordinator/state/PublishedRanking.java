@@ -53,7 +53,7 @@ public record PublishedRanking(
                 reuseOrPublish(base.reachableAnswer, view.reachableAnswer(), view),
                 reuseOrPublish(base.prefixAnswer, view.prefixAnswer(), view),
                 current,
-                current != null && isNew ? addRates(view, current, trend) : base.currentAnswerWithRates,
+                current == null ? null : isNew ? addRates(view, current, trend) : base.currentAnswerWithRates,
                 trend);
     }
 

@@ -164,6 +164,7 @@ class StreamHubTest {
                 initial.expiry(),
                 List.of(),
                 0,
-                initial.periods());
+                initial.periods(),
+                AppliedState.INITIAL.queries());
     }
 }

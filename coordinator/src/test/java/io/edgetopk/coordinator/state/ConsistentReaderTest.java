@@ -59,6 +59,7 @@ class ConsistentReaderTest {
                 new LeaderTime(3, 1_000),
                 List.of(),
                 0,
-                AppliedState.INITIAL.periods());
+                AppliedState.INITIAL.periods(),
+                AppliedState.INITIAL.queries());
     }
 }

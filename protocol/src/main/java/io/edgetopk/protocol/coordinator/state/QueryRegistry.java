@@ -7,10 +7,12 @@ import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
+import io.edgetopk.protocol.coordinator.query.QueryView;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,22 +67,32 @@ public final class QueryRegistry {
 
     private long purgeCount;
 
+    /** Null after a change of {@link #ended}. */
+    private @Nullable QueryView view;
+
     QueryRegistry(ReplicatedState state) {
         this.state = state;
     }
 
     public Optional<QueryStatus> findStatus(String queryId) {
-        String name = RankingCatalog.QUERY_PREFIX + queryId;
-        Ended query = ended.get(name);
-        if (query != null) {
-            return Optional.of(new QueryStatus(query.definition(), 1, QueryResult.read(new BitReader(query.result()))));
+        return captureView().findStatus(queryId);
+    }
+
+    /** Returns the same view until a query or the catalog changes. */
+    @SuppressWarnings("ReferenceEquality") // The catalog is immutable.
+    public QueryView captureView() {
+        if (view == null || view.catalog() != getCatalog() || !running.isEmpty()) {
+            Map<String, Supplier<QueryStatus>> statuses = new HashMap<>();
+            for (RankingCatalog.Entry entry : getCatalog().listQueries()) {
+                double progress = RunningQuery.computeProgress(state.rankings.get(entry.id()), getWindow(entry));
+                statuses.put(entry.name(), () -> new QueryStatus(entry.definition(), progress, null));
+            }
+            ended.forEach((name, query) -> statuses.put(
+                    name,
+                    () -> new QueryStatus(query.definition(), 1, QueryResult.read(new BitReader(query.result())))));
+            view = new QueryView(getCatalog(), statuses);
         }
-        return getCatalog()
-                .findEntry(name)
-                .map(entry -> new QueryStatus(
-                        entry.definition(),
-                        RunningQuery.computeProgress(state.rankings.get(entry.id()), getWindow(entry)),
-                        null));
+        return view;
     }
 
     /** Returns a number that changes with each purge, after which a replica must erase its log. */
@@ -134,6 +147,7 @@ public final class QueryRegistry {
             catalog = catalog.withRanking(version, name, query, epochMs);
         }
         state.rankings.setCatalog(catalog, state.sites.getAll());
+        view = null;
         return null;
     }
 
@@ -153,6 +167,7 @@ public final class QueryRegistry {
                 var writer = new BitWriter();
                 result.write(writer);
                 running.remove(entry.name());
+                view = null;
                 ended.put(entry.name(), new Ended(entry.definition(), nowMs, writer.toByteArray()));
             }
         }
@@ -201,6 +216,7 @@ public final class QueryRegistry {
             }
             byteCount -= query.getValue().result().length;
             oldest.remove();
+            view = null;
         }
     }
 
