@@ -77,6 +77,26 @@ class AdoptionGapTest {
         assertThat(getAnswer().sites().get(0).gapFirst()).isEqualTo(NO_GAP);
     }
 
+    @ParameterizedTest
+    @CsvSource({"all, 50, 101", "1h, 50, 101", "all, 0, 0"})
+    void siteThatIsMergedBeforeItsAdoptionHasAGap(String window, int missedCount, long expected) {
+        cutOffSite();
+        createRanking(Map.of("window", window));
+        site.add("missed", missedCount);
+        mergeSiteWithoutRanking();
+
+        assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsExactly(expected, NO_GAP);
+    }
+
+    @Test
+    void siteThatWasMergedBeforeTheCreationHasNoGap() {
+        cutOffSite();
+        mergeSiteWithoutRanking();
+        createRanking(Map.of());
+
+        assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsOnly(NO_GAP);
+    }
+
     @Test
     void periodsAnswerHasTheGap() {
         cutOffSite();
@@ -206,6 +226,14 @@ class AdoptionGapTest {
 
     private int countIncompleteSites() {
         return cluster.coordinator.getRankings().get("late").backfill().incompleteSiteCount();
+    }
+
+    private void mergeSiteWithoutRanking() {
+        TestSite receiver = cluster.sites.get(1);
+        cluster.askForMerge(receiver, site.createMergeSource(), /* isCommitted= */ false);
+        receiver.mergedSites.add(site);
+        receiver.unmergedRankingNames.add("late");
+        cluster.runFor(5000);
     }
 
     private void cutOffSite() {

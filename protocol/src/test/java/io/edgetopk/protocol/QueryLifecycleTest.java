@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The states of a query whose only site is down, and rankings with a time to live. The simulator checks the results of queries. */
 class QueryLifecycleTest {
@@ -113,6 +115,24 @@ class QueryLifecycleTest {
         assertThat(cluster.coordinator.getRankings()).containsOnlyKeys("default", "extended", "kept");
         runWithMaintenance(30_000);
         assertThat(cluster.coordinator.getRankings()).containsOnlyKeys("default", "kept");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "8000, false", "0, true", "2000, true"})
+    void rankingThatIsCreatedUnderASlowLeadersClockHasTheClustersTime(long delayMs, boolean hasNewLeader) {
+        runWithMaintenance(8000);
+        cluster.leaderEpochOffsetMs = -7_200_000;
+        if (hasNewLeader) {
+            cluster.failOver();
+        }
+        cluster.runFor(delayMs);
+        long expectedMs = TestCluster.START_EPOCH_MS + cluster.getNowMs();
+        putRanking("incident", Map.of("ttl", "1h"));
+        runWithMaintenance(15_000);
+
+        assertThat(cluster.coordinator.getRankings()).containsKey("incident");
+        assertThat(cluster.coordinator.getRankings().get("incident").createdAtMs())
+                .isBetween(expectedMs - 2000, expectedMs + 2000);
     }
 
     @Test

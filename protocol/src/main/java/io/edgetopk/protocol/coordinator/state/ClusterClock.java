@@ -64,11 +64,24 @@ final class ClusterClock {
         return new ClockReading(stamp, knownMs, knownMs.orElse(0) >= expiryResumesAtMs ? knownMs.orElse(0) : 0);
     }
 
-    /** Returns true if the time is known, and the wall clock of the {@code next} entry is not ahead of it. */
+    /**
+     * Returns the time of a creation in the {@code next} entry. It is the leader's unless that is behind: an early time would
+     * shorten a time to live, and claim events from before the creation.
+     */
+    long getCreationTimeMs(Stamp next, Collection<SiteRecord> sites) {
+        long elapsedMs = next.term() == stamp.term() ? next.monotonicMs() - stamp.monotonicMs() : 0;
+        long otherMs = timeMs.orElse(0) + elapsedMs;
+        if (!isKnown && next.term() == stamp.term()) {
+            otherMs = Math.max(otherMs, getLatestTimeMs(sites) + elapsedMs);
+        }
+        return otherMs > next.epochMs() + TOLERANCE_MS ? otherMs : next.epochMs();
+    }
+
+    /** Returns true if the time is known, and the wall clock of the {@code next} entry agrees with it. */
     boolean confirmsTime(Stamp next) {
         return isKnown
                 && next.term() == stamp.term()
-                && next.epochMs() <= timeMs.orElseThrow() + next.monotonicMs() - stamp.monotonicMs() + TOLERANCE_MS;
+                && isNear(next.epochMs() - (next.monotonicMs() - stamp.monotonicMs()), TOLERANCE_MS);
     }
 
     /** Returns a time that both the leader and most reachable sites have passed, if their clocks are compared. */

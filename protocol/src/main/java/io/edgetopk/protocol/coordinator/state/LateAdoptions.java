@@ -43,7 +43,7 @@ public final class LateAdoptions {
      * The events of a site from position {@code first} to before its adoption. None is later than {@code endMs}.
      *
      * @param filledFirst how far a backfill has got. An answer with an older proof also lacks the events from there on.
-     * @param isWholeLog true for a retired site that has not reported the ranking, so that the gap exceeds its watermark
+     * @param isWholeLog true for a retired or merged site that has not reported the ranking, so that the gap exceeds its watermark
      */
     record Gap(long first, long endMs, long filledFirst, boolean isWholeLog) {
         static final Gap NONE = new Gap(NO_GAP, OPEN_END);
@@ -56,8 +56,8 @@ public final class LateAdoptions {
             this(first, endMs, filledFirst, false);
         }
 
-        static Gap createWholeLog(long endMs) {
-            return new Gap(1, endMs, 1, true);
+        static Gap createUnreported(long first, long endMs) {
+            return new Gap(first, endMs, 1, true);
         }
 
         boolean lacksWholeLog(long windowStartMs) {
@@ -97,16 +97,26 @@ public final class LateAdoptions {
         ranking = created;
     }
 
-    /** A site that was retired or merged during the backfill's interval has events in it, and nobody fills them. */
+    /** Nobody fills the events of a site that has ended in the backfill's interval, or was merged without having adopted the ranking. */
     Gap findGap(RankedSite ranked) {
+        SiteRecord site = ranked.site;
         Coverage coverage = ranked.certificate.coverage();
         boolean isUnreported = ranked.sequence == 0 && coverage.watermark() == 0;
-        return ranking.hasBackfill()
-                        && isUnreported
-                        && ranked.site.isRetired()
-                        && ranked.site.endedAtMs > ranking.countedFromMs()
-                ? Gap.createWholeLog(ranked.site.endedAtMs)
-                : findGap(ranked.getId(), coverage);
+        if (isUnreported && ranking.hasBackfill() && site.isRetired() && site.endedAtMs > ranking.countedFromMs()) {
+            return Gap.createUnreported(1, site.endedAtMs);
+        } else if (isUnreported
+                && site.merge != null
+                && !site.merge.log().rankings().containsKey(ranking.getCountsId())) {
+            Adoption adoption = adoptions.get(site.id);
+            long first = adoption == null ? 1 : adoption.gapFirst();
+            // A rebuild loses the adoptions of a window, so only the times show whether the site outlasted the
+            // creation.
+            boolean hasOutlastedCreation = adoption != null || site.endedAtMs > ranking.createdAtMs();
+            if (hasOutlastedCreation && first <= site.merge.log().watermark()) {
+                return Gap.createUnreported(first, site.endedAtMs);
+            }
+        }
+        return findGap(site.id, coverage);
     }
 
     /** Returns the gap of the site whose latest certificate has {@code coverage}. */

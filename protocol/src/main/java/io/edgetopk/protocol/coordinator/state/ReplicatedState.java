@@ -398,7 +398,7 @@ public final class ReplicatedState {
     }
 
     private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
-        long createdAtMs = stamp.epochMs();
+        long createdAtMs = clock.getCreationTimeMs(stamp, sites.getAll());
         if (clusterId == 0) {
             return NOT_INITIALIZED;
         } else if (rollbackCheck.isWithholding()) {

@@ -53,7 +53,7 @@ record SiteFlags(
                 site.clockOffsetMs(),
                 site.laggingSenders(),
                 site.gapFirst() > site.watermark()
-                        ? LateAdoptions.Gap.createWholeLog(LateAdoptions.OPEN_END)
+                        ? LateAdoptions.Gap.createUnreported(site.gapFirst(), LateAdoptions.OPEN_END)
                         : new LateAdoptions.Gap(site.gapFirst(), LateAdoptions.OPEN_END),
                 site.lostBeforeMs());
         return flags.equals(NORMAL) ? NORMAL : flags;
