@@ -28,6 +28,7 @@ public final class ReplayedState {
 
     private ReplayedState(ReplicatedState state) {
         this.state = state;
+        state.entryFormatVersion = FormatVersion.FIRST_READABLE;
         maxVersion = state.rollbackCheck.getMaxVersion();
     }
 

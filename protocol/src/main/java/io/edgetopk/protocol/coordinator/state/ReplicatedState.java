@@ -1,5 +1,6 @@
 package io.edgetopk.protocol.coordinator.state;
 
+import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.certificate.RowPool;
@@ -64,6 +65,9 @@ public final class ReplicatedState {
     long batchNumber;
     /** Not part of a snapshot. */
     public final RowPool rowPool = new RowPool();
+
+    /** Below the latest while {@link ReplayedState} applies an earlier release's entries, which keep their effects. Not part of a snapshot. */
+    int entryFormatVersion = FormatVersion.LATEST;
 
     final ClusterClock clock = new ClusterClock();
     PeriodLedger periods = PeriodLedger.EMPTY;
@@ -398,7 +402,7 @@ public final class ReplicatedState {
     }
 
     private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
-        long createdAtMs = clock.getCreationTimeMs(stamp, sites.getAll());
+        long createdAtMs = entryFormatVersion < 6 ? stamp.epochMs() : clock.getCreationTimeMs(stamp, sites.getAll());
         if (clusterId == 0) {
             return NOT_INITIALIZED;
         } else if (rollbackCheck.isWithholding()) {
