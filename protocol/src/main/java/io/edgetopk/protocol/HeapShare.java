@@ -6,7 +6,7 @@ public enum HeapShare {
     ENTRIES(2),
 
     /** The certificates before each ranking's latest. Beyond it they are derived from their reports, or dropped. */
-    CERTIFICATE_HISTORY(12),
+    CERTIFICATE_HISTORY(16),
 
     /** The retained fields of one batch, and those of all batches that wait to be written. Beyond it the records have a gap. */
     RETAINED_FIELDS(6),
@@ -15,16 +15,16 @@ public enum HeapShare {
     DELTAS(6),
 
     /** The events that are not yet summed into deltas. Beyond it they are summed early. */
-    EVENT_BUFFERS(16),
+    EVENT_BUFFERS(32),
 
     /** The counts that were read from runs. Beyond it they are read again. */
-    COLD_COUNTS(6),
+    COLD_COUNTS(8),
 
     /** The keys that the searches of runs keep for later ticks. Beyond it they search more often. */
-    SEARCH_RESULTS(8),
+    SEARCH_RESULTS(16),
 
     /** The largest counts of each run. Beyond it the bounds on the runs are higher. */
-    LARGE_COUNTS(8);
+    LARGE_COUNTS(16);
 
     private final int divisor;
 

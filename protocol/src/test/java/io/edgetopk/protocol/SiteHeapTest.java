@@ -25,7 +25,7 @@ class SiteHeapTest {
     void floodRankings() {
         cluster.checksRestoredReplica = false;
         for (TestSite site : cluster.sites) {
-            site.heapBytes = 2L * 320 * MAX_SITE_UNITS;
+            site.heapBytes = 1024L * MAX_SITE_UNITS;
             site.linkBytesPerSecond = 10_000_000;
             cluster.restart(site);
         }

@@ -9,8 +9,8 @@ import java.util.List;
 
 /** Bounds the heap of the certificates of all rankings of a site together. The largest rankings give way first. */
 final class CertificateMemory {
-    /** A capacity unit's key and row, and what deriving the next certificate takes for it meanwhile. */
-    static final int BYTES_PER_UNIT = 320;
+    /** A capacity unit's key and row, the results of a search that has found it, and its part in deriving the next certificate. */
+    private static final int BYTES_PER_UNIT = 512;
 
     /** In capacity units. */
     final SharedLimit entries;

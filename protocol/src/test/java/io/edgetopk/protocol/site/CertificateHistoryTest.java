@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateHistoryTest {
-    private static final long HEAP_BYTES = 32 << 20;
+    private static final long HEAP_BYTES = 43 << 20;
     private static final long MAX_HISTORY_BYTES = HeapShare.CERTIFICATE_HISTORY.computeBytes(HEAP_BYTES);
     private static final int REPORT_COUNT = 50;
 

@@ -192,9 +192,9 @@ final class CountReader {
                 scanTask != null);
     }
 
-    /** Returns how many keys a search may keep for later ones. It lets the tracked keys double, whatever the other rankings take. */
+    /** Returns how many keys a search may keep for later ones. It lets the tracked keys grow by a quarter, whatever the other rankings take. */
     private int getMaxKeptKeys() {
-        long neededCount = 2L * Math.max(k.getAsInt(), Math.max(trackedKeyCount, previousTrackedKeyCount));
+        long neededCount = Math.max(2L * k.getAsInt(), 5L * Math.max(trackedKeyCount, previousTrackedKeyCount) / 4);
         return (int) Math.min(Integer.MAX_VALUE, neededCount + context.shares().getMaxExtraKeys());
     }
 
