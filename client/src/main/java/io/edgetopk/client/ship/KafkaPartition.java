@@ -3,84 +3,125 @@ package io.edgetopk.client.ship;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.api.IngestAck;
-import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.ship.LineReader.Batch;
+import io.edgetopk.records.ByteArrays;
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One partition that this shipper is assigned: its position at the site, and the records that it has read beyond it. The partition is a
- * stream of the site whose offsets are Kafka's, so a batch counts only if it continues the stream, whichever process sends it.
+ * stream of the site whose offsets are {@link KafkaPosition}s, so a batch counts only if it continues the stream, whichever process sends it.
  *
- * <p>One thread uses it at a time.
+ * <p>One thread uses it at a time. The methods that send throw {@link ApiException} if the site has another position or process, or refuses the
+ * size. Open the partition again then.
  */
 final class KafkaPartition {
     /** The site refuses a body of JSON with more syntax errors than this. */
-    private static final int MAX_RECORD_COUNT = 50_000;
+    private static final int MAX_LINE_COUNT = 50_000;
 
     final TopicPartition id;
     final String streamId;
+    final String processId;
     final KafkaCheckpoints checkpoints;
+    final KafkaLag lag = new KafkaLag();
 
-    private final String processId;
-    private long siteOffset;
+    /** The latest position that was read. */
+    private KafkaPosition readPosition;
 
-    /** The offset after the last record that was read. */
+    /** The consumer's offset. After a truncation it is below that of {@code readPosition}, until a new record arrives. */
     private long readOffset;
+
+    /** Whether all lines since the site's position were invalid. The stream then stays, so that a run with the wrong format can be repeated. */
+    private boolean hasOnlyInvalidLines;
 
     private byte[] lines = {};
     private int size;
-    private int recordCount;
+    private int lineCount;
     private long firstOffset;
+    private int requestSize;
+    private long watermark;
 
-    /** The end of the partition at {@code awaitedAtNs}, until it is shipped. */
-    private long awaitedOffset = Long.MAX_VALUE;
-
-    private long awaitedAtNs;
-    private OptionalLong completeAtNs = OptionalLong.empty();
-
-    KafkaPartition(
-            TopicPartition id, String streamId, String processId, long siteOffset, KafkaCheckpoints checkpoints) {
+    KafkaPartition(TopicPartition id, String streamId, String processId, KafkaCheckpoints checkpoints) {
         this.id = id;
         this.streamId = streamId;
         this.processId = processId;
-        this.siteOffset = siteOffset;
         this.checkpoints = checkpoints;
-        readOffset = checkpoints.getResumeOffset();
+        readPosition = checkpoints.getResumePosition();
+        readOffset = readPosition.getOffset();
+    }
+
+    KafkaPosition getReadPosition() {
+        return readPosition;
     }
 
     long getReadOffset() {
         return readOffset;
     }
 
+    /** Returns the size of the added records. */
     int getSize() {
         return size;
     }
 
-    boolean hasRoom(int valueSize, int maxBatchSize) {
-        return size + valueSize < maxBatchSize && recordCount < MAX_RECORD_COUNT;
+    /** Returns the size of the last request's body. */
+    int getRequestSize() {
+        return requestSize;
     }
 
-    /** Adds the value of the record at {@code offset} as a line, or as several if it has line feeds. */
-    void addRecord(long offset, ByteBuffer value) {
+    /** Returns the watermark of the last acknowledgement, or 0. */
+    long getWatermark() {
+        return watermark;
+    }
+
+    /** Returns whether {@link #sendRecords} would move the stream. */
+    boolean isDue() {
+        return size > 0 || (!hasOnlyInvalidLines && readPosition.isAfter(checkpoints.getResumePosition()));
+    }
+
+    /** Notes that the consumer is at {@code offset}. The stream follows it past markers, aborted records and tombstones. */
+    void setReadOffset(Optional<Integer> epoch, long offset) {
+        readOffset = offset;
+        advanceTo(readPosition.moveTo(epoch, offset));
+    }
+
+    /** Notes that the consumer returns to {@code offset}, whose records Kafka has replaced. */
+    void rewindTo(long offset) {
+        readOffset = offset;
+        lag.discardOffsets();
+    }
+
+    void advanceTo(KafkaPosition position) {
+        readPosition = position.isAfter(readPosition) ? position : readPosition;
+    }
+
+    /** Adds the value of the record that ends at {@code end} as a line, or as several. Returns false if the batch has no room for it. */
+    boolean addRecord(KafkaPosition end, ByteBuffer value, int maxBatchSize) {
         int length = value.remaining();
-        if (size + length >= lines.length) {
+        if (length >= maxBatchSize - size) {
+            return false;
+        } else if (size + length >= lines.length) {
             lines = Arrays.copyOf(
                     lines, Math.max(size + length + 1, Math.min(2 * lines.length, LineReader.MAX_BATCH_SIZE)));
         }
         value.get(value.position(), lines, size, length);
-        size += length;
-        if (length == 0 || lines[size - 1] != '\n') {
-            lines[size++] = '\n';
+        int newSize = size + length;
+        if (length == 0 || lines[newSize - 1] != '\n') {
+            lines[newSize++] = '\n';
         }
-        firstOffset = recordCount++ == 0 ? offset : firstOffset;
-        readOffset = offset + 1;
+        int newLineCount = lineCount + ByteArrays.count(lines, size, newSize, '\n');
+        if (newLineCount > MAX_LINE_COUNT) {
+            return false;
+        }
+        firstOffset = size == 0 ? end.getOffset() - 1 : firstOffset;
+        size = newSize;
+        lineCount = newLineCount;
+        readPosition = end;
+        readOffset = end.getOffset();
+        return true;
     }
 
     /** Frees the memory that the added records use little of. A backlog fills the partitions in turn, and each would keep its largest batch. */
@@ -96,54 +137,55 @@ final class KafkaPartition {
                 size,
                 format,
                 new ReadPosition(0, firstOffset - 1, 0, "", "", 0, null),
-                new ReadPosition(size, firstOffset - 1 + recordCount, 0, "", "", 0, null),
+                new ReadPosition(size, firstOffset - 1 + lineCount, 0, "", "", 0, null),
                 null);
     }
 
-    /**
-     * Sends the added records. If all are invalid the stream stays, so that a run with the wrong format can be repeated.
-     *
-     * @throws ApiException if the site has another position or process, or refuses the size. Read the position again then.
-     */
+    /** Sends the added records, and moves the stream to the position that was read. */
     void sendRecords(SiteClient site, LogFormat format, ShipStatistics statistics) throws IOException {
-        Batch batch = createBatch(format);
-        statistics.addPendingLines(recordCount);
-        try {
-            IngestAck ack = site.sendRange(
-                    processId, streamId, siteOffset, readOffset, format.toQuery(), ByteBuffer.wrap(lines, 0, size));
-            siteOffset = readOffset;
-            checkpoints.addCheckpoint(ack.watermark(), siteOffset);
+        if (size == 0) {
+            moveStream(site, readPosition);
+            checkpoints.addEmptyRange(readPosition);
+            return;
+        }
+        long start = checkpoints.getResumePosition().value();
+        if (sendBatch(site, streamId, start, readPosition.value(), createBatch(format), id.toString(), statistics)) {
+            checkpoints.addCheckpoint(watermark, readPosition, false);
             checkpoints.setFormat(format);
-            statistics.addAcknowledgedBatch(id.toString(), batch, ack);
+        }
+        size = 0;
+        lineCount = 0;
+    }
+
+    /** Sends {@code batch} as the range from {@code start} to {@code end} of a stream. Returns false if all its lines are invalid. */
+    boolean sendBatch(
+            SiteClient site, String stream, long start, long end, Batch batch, String name, ShipStatistics statistics)
+            throws IOException {
+        requestSize = batch.getSize();
+        statistics.addPendingLines(batch.getLineCount());
+        try {
+            ByteBuffer body = ByteBuffer.wrap(batch.bytes(), batch.start(), batch.getSize());
+            IngestAck ack =
+                    site.sendRange(processId, stream, start, end, batch.format().toQuery(), body);
+            watermark = ack.watermark();
+            statistics.addAcknowledgedBatch(name, batch, ack);
+            hasOnlyInvalidLines = false;
         } catch (ApiException e) {
             if (!e.getErrorCode().equals("invalid_records")) {
                 throw e;
             }
-            statistics.addRejectedLines(id.toString(), batch, e.readBody(IngestAck.class));
+            statistics.addRejectedLines(name, batch, e.readBody(IngestAck.class));
+            hasOnlyInvalidLines = true;
         } finally {
-            statistics.addPendingLines(-recordCount);
+            statistics.addPendingLines(-batch.getLineCount());
         }
-        size = 0;
-        recordCount = 0;
+        return !hasOnlyInvalidLines;
     }
 
-    /** Notes that the partition ended at {@code endOffset} at {@code askedAtNs}, and is shipped up to {@code shippedOffset} now. */
-    void updateLag(long shippedOffset, long endOffset, long askedAtNs) {
-        if (shippedOffset >= awaitedOffset || shippedOffset >= endOffset) {
-            completeAtNs = OptionalLong.of(shippedOffset >= endOffset ? askedAtNs : awaitedAtNs);
-            awaitedOffset = Long.MAX_VALUE;
-        }
-        if (shippedOffset < endOffset && awaitedOffset == Long.MAX_VALUE) {
-            awaitedOffset = endOffset;
-            awaitedAtNs = askedAtNs;
-        }
-    }
-
-    /** Returns {@link SenderReport#lagMs}. */
-    @Nullable
-    Long getLagMs() {
-        return completeAtNs.isPresent()
-                ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - completeAtNs.getAsLong())
-                : null;
+    /** Moves the stream from the last checkpoint to {@code position}, without records. */
+    void moveStream(SiteClient site, KafkaPosition position) throws IOException {
+        long start = checkpoints.getResumePosition().value();
+        site.sendRange(processId, streamId, start, position.value(), SiteClient.KEYS_QUERY, ByteBuffer.allocate(0));
+        hasOnlyInvalidLines = false;
     }
 }

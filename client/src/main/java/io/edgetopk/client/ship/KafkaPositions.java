@@ -3,117 +3,193 @@ package io.edgetopk.client.ship;
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.api.StreamPositions;
+import io.edgetopk.client.ship.KafkaCluster.Range;
+import io.edgetopk.client.ship.KafkaCommits.Commit;
+import io.edgetopk.client.ship.KafkaCommits.Kind;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
-/** Finds where the partitions continue, from the site's streams and the group's {@link KafkaCheckpoints}. */
-record KafkaPositions(SiteClient site, KafkaTopic topic, KafkaConsumer<?, ?> consumer, ShipSettings settings) {
-    /** Moves every stream to the end of its partition, unless the site or the group has begun with any. */
-    void skipToEnd() throws IOException {
-        List<TopicPartition> ids = topic.listPartitions();
-        Map<TopicPartition, StreamPositions> answers = queryStreams(ids);
-        if (answers.values().stream()
-                        .allMatch(answer -> answer.positions().get(0).offset() == 0)
-                && consumer.committed(Set.copyOf(ids)).values().stream().allMatch(Objects::isNull)) {
-            for (Map.Entry<TopicPartition, Long> end : consumer.endOffsets(ids).entrySet()) {
-                skipRecords(
-                        Objects.requireNonNull(answers.get(end.getKey())).processId(),
-                        topic.getStreamId(end.getKey()),
-                        end.getValue());
-            }
-        }
+/** Has the paused partitions, and finds where they continue, from the site's streams and the group's {@link KafkaCheckpoints}. */
+final class KafkaPositions {
+    private final SiteClient site;
+    private final KafkaTopic topic;
+    private final KafkaStart start;
+    private final KafkaCommits commits;
+    private final KafkaRequests requests;
+    private final ShipSettings settings;
+    private final Set<TopicPartition> pausedIds = new LinkedHashSet<>();
+    private final Set<TopicPartition> heldIds = new HashSet<>();
+
+    /** The paused partitions for which no attempt has started since their pause, or since {@link #retryPartitions}. */
+    private final Set<TopicPartition> dueIds = new LinkedHashSet<>();
+
+    /** An attempt starts with this request, which a partition without a leader does not answer. */
+    private final Map<TopicPartition, CompletableFuture<Range>> rangeRequests = new LinkedHashMap<>();
+
+    /** Of the paused partitions that this process has shipped since their assignment. They can be newer than the committed ones. */
+    private final Map<TopicPartition, KafkaCheckpoints> knownCheckpoints = new HashMap<>();
+
+    /** The site's process and the topic's tag for which the start is known to be recorded. */
+    private String recordedStartKey = "";
+
+    KafkaPositions(
+            SiteClient site,
+            KafkaTopic topic,
+            KafkaStart start,
+            KafkaCommits commits,
+            KafkaRequests requests,
+            ShipSettings settings) {
+        this.site = site;
+        this.topic = topic;
+        this.start = start;
+        this.commits = commits;
+        this.requests = requests;
+        this.settings = settings;
     }
 
-    /** {@code known} has checkpoints that can be newer than the committed ones. */
-    List<KafkaPartition> openPartitions(Set<TopicPartition> ids, Map<TopicPartition, KafkaCheckpoints> known)
-            throws IOException {
-        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(ids);
-        List<KafkaPartition> partitions = new ArrayList<>();
-        for (Map.Entry<TopicPartition, StreamPositions> answer :
-                queryStreams(List.copyOf(ids)).entrySet()) {
-            TopicPartition id = answer.getKey();
-            Optional<KafkaCheckpoints> saved = Optional.ofNullable(known.get(id))
-                    .or(() -> Optional.ofNullable(committed.get(id))
-                            .flatMap(offset -> KafkaCheckpoints.parse(offset.metadata())));
-            partitions.add(openPartition(id, answer.getValue(), saved));
+    void addPartition(TopicPartition id, Optional<KafkaCheckpoints> checkpoints) {
+        pausedIds.add(id);
+        dueIds.add(id);
+        checkpoints.ifPresent(known -> knownCheckpoints.put(id, known));
+    }
+
+    void removePartition(TopicPartition id) {
+        pausedIds.remove(id);
+        heldIds.remove(id);
+        dueIds.remove(id);
+        rangeRequests.remove(id);
+        knownCheckpoints.remove(id);
+    }
+
+    Set<TopicPartition> getPausedIds() {
+        return Set.copyOf(pausedIds);
+    }
+
+    /** Returns whether the partition waits for an operator's decision. */
+    boolean isHeld(TopicPartition id) {
+        return heldIds.contains(id);
+    }
+
+    Optional<KafkaCheckpoints> findCheckpoints(TopicPartition id) {
+        return Optional.ofNullable(knownCheckpoints.get(id));
+    }
+
+    /** Starts another attempt for each partition whose last one has failed. */
+    void retryPartitions() {
+        pausedIds.stream().filter(id -> !rangeRequests.containsKey(id)).forEach(dueIds::add);
+    }
+
+    /** Removes and returns the partitions that can continue. */
+    List<KafkaPartition> openPartitions() throws IOException {
+        Map<TopicPartition, Range> ranges = takeRanges();
+        if (ranges.isEmpty() || !topic.checkIdentity()) {
+            return List.of();
         }
+        var state = new KafkaSiteState(site, topic, ranges.keySet());
+        if (!createStartKey(state).equals(recordedStartKey)) {
+            Set<TopicPartition> ids = new LinkedHashSet<>(topic.listPartitions());
+            ids.addAll(ranges.keySet());
+            state = new KafkaSiteState(site, topic, ids);
+            try {
+                if (!start.recordStart(state, commits, knownCheckpoints)) {
+                    return List.of();
+                }
+            } catch (ApiException e) {
+                checkIsStale(e);
+                return List.of();
+            }
+            recordedStartKey = createStartKey(state);
+        }
+        return openPartitions(ranges, state);
+    }
+
+    private Map<TopicPartition, Range> takeRanges() throws IOException {
+        rangeRequests.putAll(topic.requestRanges(dueIds, KafkaTopic.SHORT_TIMEOUT));
+        dueIds.clear();
+        Map<TopicPartition, Range> ranges = new LinkedHashMap<>();
+        for (TopicPartition id : pausedIds) {
+            CompletableFuture<Range> request = rangeRequests.get(id);
+            if (request != null && request.isDone()) {
+                KafkaTopic.findRange(rangeRequests.remove(id)).ifPresent(range -> ranges.put(id, range));
+            }
+        }
+        return ranges;
+    }
+
+    /** Before a log gets a batch, the group has checkpoints of that log, and the log has its floor. So either can be lost. */
+    private List<KafkaPartition> openPartitions(Map<TopicPartition, Range> ranges, KafkaSiteState state)
+            throws IOException {
+        Map<TopicPartition, Commit> committed = commits.readCommits(ranges.keySet());
+        List<KafkaPartition> partitions = new ArrayList<>();
+        ranges.forEach((id, range) -> resolveCheckpoints(id, Objects.requireNonNull(committed.get(id)), range, state)
+                .ifPresent(checkpoints -> partitions.add(new KafkaPartition(
+                        id, state.getStreamId(id), state.getAnswer().processId(), checkpoints))));
+        if (!commits.writeAndWait(partitions.stream()
+                .collect(Collectors.toMap(
+                        partition -> partition.id, partition -> new Commit(Kind.SHIPPED, partition.checkpoints))))) {
+            return List.of();
+        }
+        Map<KafkaPartition, ApiException> refusals = requests.runConcurrently(partitions, partition -> {
+            Optional<KafkaPosition> floor = partition.checkpoints.getFloor();
+            if (floor.isPresent()) {
+                state.recordFloor(partition.id, floor.get());
+            }
+        });
+        for (ApiException refusal : refusals.values()) {
+            checkIsStale(refusal);
+        }
+        partitions.removeAll(refusals.keySet());
+        partitions.forEach(partition -> removePartition(partition.id));
         return partitions;
     }
 
-    /** A new log is given the offset at which it resumes at once, because the group's offsets can be reset or expire. */
-    private KafkaPartition openPartition(TopicPartition id, StreamPositions answer, Optional<KafkaCheckpoints> saved)
-            throws IOException {
-        StreamPositions.Position position = answer.positions().get(0);
-        if (saved.isEmpty()
-                && position.offset() == 0
-                && answer.keptLogs().values().stream().anyMatch(watermark -> watermark > 0)) {
+    /** Returns nothing for a held partition. */
+    private Optional<KafkaCheckpoints> resolveCheckpoints(
+            TopicPartition id, Commit commit, Range range, KafkaSiteState state) {
+        StreamPositions answer = state.getAnswer();
+        StreamPositions.Position position = state.getPosition(id);
+        Optional<KafkaCheckpoints> saved = findCheckpoints(id).or(() -> Optional.ofNullable(commit.checkpoints()));
+        if (saved.isEmpty() && position.offset() > 0) {
+            saved = Optional.of(KafkaCheckpoints.fromPosition(answer.logId(), position));
+        } else if (saved.isEmpty()) {
+            saved = state.getFloor(id)
+                    .or(() -> start.findFloor(id, commit, range, state.hasKeptLog()))
+                    .map(floor -> new KafkaCheckpoints(answer.logId(), floor));
+        }
+        if (saved.isEmpty() && heldIds.add(id)) {
             settings.reportNotice(
-                    id
-                            + ": the site was reset, and the group has no offset. Records that were shipped before the reset count again");
+                    id + " is held: the cluster counts a lost log of the site, and the consumer group does"
+                            + " not show which of these records it had. Stop ship and reset the group's offsets to where"
+                            + " counting must start, or discard that log");
         }
-        KafkaCheckpoints checkpoints = saved.orElseGet(() -> new KafkaCheckpoints(answer.logId(), position.offset()))
-                .continueAt(
-                        answer,
-                        position,
-                        () -> Objects.requireNonNull(
-                                consumer.endOffsets(List.of(id)).get(id)),
-                        notice -> settings.reportNotice(id + ": " + notice));
-        String streamId = topic.getStreamId(id);
-        if (position.offset() == 0) {
-            try {
-                skipRecords(answer.processId(), streamId, checkpoints.getResumeOffset());
-            } catch (ApiException e) {
-                if (!BatchSender.isPositionStale(
-                        e)) { // Otherwise the next report of the lag opens the partition again.
-                    throw e;
-                }
-            }
-        }
-        return new KafkaPartition(id, streamId, answer.processId(), checkpoints.getResumeOffset(), checkpoints);
+        return saved.map(checkpoints -> {
+            KafkaCheckpoints next = checkpoints.continueAt(
+                    answer, position, state.getFloor(id), range, notice -> settings.reportNotice(id + ": " + notice));
+            next.setIdleWatermark(state.getWatermark());
+            return next;
+        });
     }
 
-    /** Returns for each partition an answer with only its position. */
-    private Map<TopicPartition, StreamPositions> queryStreams(List<TopicPartition> ids) throws IOException {
-        Map<TopicPartition, StreamPositions> answers = new HashMap<>();
-        for (int start = 0; start < ids.size(); start += StreamPositions.MAX_STREAM_COUNT) {
-            List<TopicPartition> part =
-                    ids.subList(start, Math.min(ids.size(), start + StreamPositions.MAX_STREAM_COUNT));
-            StreamPositions all =
-                    site.getPositions(part.stream().map(topic::getStreamId).toList());
-            for (int index = 0; index < part.size(); index++) {
-                answers.put(
-                        part.get(index),
-                        new StreamPositions(
-                                all.site(),
-                                all.logId(),
-                                all.processId(),
-                                all.clockMs(),
-                                all.keptLogs(),
-                                List.of(all.positions().get(index))));
-            }
-        }
-        return answers;
+    private String createStartKey(KafkaSiteState state) {
+        return state.getAnswer().processId() + " " + topic.getTag();
     }
 
-    private void skipRecords(String processId, String streamId, long endOffset) throws IOException {
-        try {
-            if (endOffset > 0) {
-                site.sendRange(processId, streamId, 0, endOffset, SiteClient.KEYS_QUERY, ByteBuffer.allocate(0));
-            }
-        } catch (ApiException e) {
-            if (!e.getErrorCode().equals("position_mismatch")) { // Otherwise another shipper has moved it.
-                throw e;
-            }
+    /** A refusal because the site has restarted, or another shipper was first, only fails the attempt. */
+    private static void checkIsStale(ApiException refusal) throws ApiException {
+        if (!BatchSender.isPositionStale(refusal)) {
+            throw refusal;
         }
     }
 }

@@ -2,8 +2,8 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ApiException;
 import io.edgetopk.client.SiteClient;
-import io.edgetopk.client.api.SenderReport;
-import io.edgetopk.client.api.StreamPositions;
+import io.edgetopk.client.ship.KafkaCommits.Commit;
+import io.edgetopk.client.ship.KafkaCommits.Kind;
 import io.edgetopk.client.ship.LineReader.Batch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,27 +14,18 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,49 +36,56 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final long REPORT_INTERVAL_NS = Shipper.REPORT_INTERVAL.toNanos();
-    private static final int MAX_REQUEST_COUNT = 8;
     private static final int MAX_BUFFERED_SIZE = 4 * LineReader.MAX_BATCH_SIZE;
 
     private final SiteClient site;
     private final KafkaTopic topic;
     private final ShipSettings settings;
     private final ShipStatistics statistics;
-    private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+    private final KafkaRequests requests;
+    private final LongSupplier clockNs;
+    private final KafkaReporter reporter;
+    private final Consumer<ByteBuffer, ByteBuffer> consumer;
+    private final KafkaCommits commits;
     private final KafkaPositions positions;
-    private final ExecutorService senders =
-            Executors.newFixedThreadPool(MAX_REQUEST_COUNT, Follower::createDaemonThread);
-    private final String processName = UUID.randomUUID().toString();
+    private final KafkaRecovery recovery;
     private final Map<TopicPartition, KafkaPartition> partitions = new LinkedHashMap<>();
-    private final Set<TopicPartition> pausedIds = new HashSet<>();
-
-    /** Of the paused partitions that this process has shipped since their assignment. */
-    private final Map<TopicPartition, KafkaCheckpoints> pausedCheckpoints = new HashMap<>();
-
     private final Set<TopicPartition> uncommittedIds = new HashSet<>();
     private @Nullable FormatCheck formatCheck;
-    private String siteProcessId;
     private int maxBatchSize = LineReader.MAX_BATCH_SIZE;
     private int bufferedSize;
     private long readSize;
     private long readCount;
+    private long roundStartNs;
+    private long reportedAtNs;
     private volatile long backlogSize;
 
-    private interface PartitionTask {
-        void run(KafkaPartition partition) throws IOException;
-    }
-
-    KafkaShipper(SiteClient site, KafkaTopic topic, ShipSettings settings, ShipStatistics statistics)
+    /** Waits for the site, and subscribes to the topic. */
+    KafkaShipper(
+            SiteClient site,
+            KafkaCluster cluster,
+            ShipSettings settings,
+            ShipStatistics statistics,
+            KafkaRequests requests,
+            LongSupplier clockNs)
             throws IOException {
         this.site = site;
-        this.topic = topic;
         this.settings = settings;
         this.statistics = statistics;
-        StreamPositions answer = SiteSession.queryPosition(site, processName);
-        siteProcessId = answer.processId();
-        consumer = topic.createConsumer(answer.site());
-        positions = new KafkaPositions(site, topic, consumer, settings);
+        this.requests = requests;
+        this.clockNs = clockNs;
+        topic = new KafkaTopic(cluster, settings.noticeListener());
+        var start = new KafkaStart(topic, settings.startsAtEnd());
+        reporter = new KafkaReporter(site, topic, requests, clockNs);
+        consumer = cluster.createConsumer(reporter.getSiteId());
+        commits = new KafkaCommits(consumer, topic);
+        positions = new KafkaPositions(site, topic, start, commits, requests, settings);
+        recovery = new KafkaRecovery(topic, commits, settings);
+        roundStartNs = clockNs.getAsLong();
+        reportedAtNs = roundStartNs - REPORT_INTERVAL_NS;
+        consumer.subscribe(List.of(cluster.getTopicName()), this);
     }
 
     /** Returns an estimate of the bytes that the assigned partitions have beyond the shipped ones. Thread-safe. */
@@ -95,92 +93,82 @@ final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
         return backlogSize;
     }
 
-    void shipRecords(BooleanSupplier isStopped) throws IOException {
-        if (settings.startsAtEnd()) {
-            positions.skipToEnd();
-        }
-        consumer.subscribe(List.of(topic.getName()), this);
-        boolean isUnavailable = false;
-        long roundStartNs = System.nanoTime();
-        long reportedAtNs = roundStartNs - REPORT_INTERVAL_NS;
-        while (!isStopped.getAsBoolean()) {
-            try {
-                pollRecords();
-                if (System.nanoTime() - roundStartNs >= Shipper.MIN_BATCH_INTERVAL_NS) {
-                    roundStartNs = System.nanoTime();
-                    sendRound();
-                    if (roundStartNs - reportedAtNs >= REPORT_INTERVAL_NS && !partitions.isEmpty()) {
-                        reportedAtNs = roundStartNs;
-                        reportLag();
-                        isUnavailable = false;
-                    }
+    /** Polls Kafka once, and sends the records and reports that are due. */
+    void shipRecords() throws IOException {
+        try {
+            pollRecords();
+            if (clockNs.getAsLong() - roundStartNs >= Shipper.MIN_BATCH_INTERVAL_NS) {
+                roundStartNs = clockNs.getAsLong();
+                sendRound();
+                boolean hasAssignment =
+                        !partitions.isEmpty() || !positions.getPausedIds().isEmpty();
+                if (roundStartNs - reportedAtNs >= REPORT_INTERVAL_NS && hasAssignment) {
+                    reportLag();
+                    reportedAtNs = roundStartNs;
                 }
-                resumePartitions();
-            } catch (RetriableException e) {
-                if (!isUnavailable) {
-                    settings.reportNotice("Kafka does not answer, and is retried without limit: " + e.getMessage());
-                }
-                isUnavailable = true;
             }
+            resumePartitions();
+        } catch (OffsetOutOfRangeException e) {
+            recoverPositions(e);
+        } catch (RetriableException e) {
+            topic.reportUnavailable(e.getMessage());
         }
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> ids) {
-        ids.forEach(id -> consumer.seek(id, 0)); // The poll would fail without a position.
-        consumer.pause(ids);
-        pausedIds.addAll(ids);
+        ids.forEach(id -> pausePartition(id, Optional.empty()));
     }
 
-    /** The records that are not sent yet are left to the partition's next consumer. */
+    /** The next consumer needs the checkpoints of all acknowledgements. The records that are not sent yet are left to it. */
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> ids) {
+        var unused = commits.writeAndWait(
+                createCommits(ids.stream().filter(uncommittedIds::contains).toList()));
+        onPartitionsLost(ids);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> ids) {
         for (TopicPartition id : ids) {
             partitions.remove(id);
-            pausedIds.remove(id);
-            pausedCheckpoints.remove(id);
+            positions.removePartition(id);
         }
         backlogSize = 0;
     }
 
     @Override
     public void close() {
-        senders.shutdownNow();
-        consumer.close(CloseOptions.timeout(REQUEST_TIMEOUT));
+        consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
     }
 
     private void resumePartitions() throws IOException {
-        if (!pausedIds.isEmpty()) {
-            topic.checkIdentity();
-            for (KafkaPartition partition : positions.openPartitions(pausedIds, pausedCheckpoints)) {
-                partitions.put(partition.id, partition);
-                consumer.seek(partition.id, partition.getReadOffset());
-            }
-            consumer.resume(pausedIds);
-            uncommittedIds.addAll(pausedIds);
-            pausedIds.clear();
-            pausedCheckpoints.clear();
+        for (KafkaPartition partition : positions.openPartitions()) {
+            partitions.put(partition.id, partition);
+            consumer.seek(partition.id, partition.getReadPosition().toOffsetAndEpoch());
+            consumer.resume(List.of(partition.id));
         }
     }
 
     private void pausePartition(KafkaPartition partition) {
-        consumer.pause(List.of(partition.id));
         partitions.remove(partition.id);
-        pausedIds.add(partition.id);
-        pausedCheckpoints.put(partition.id, partition.checkpoints);
+        pausePartition(partition.id, Optional.of(partition.checkpoints));
+    }
+
+    private void pausePartition(TopicPartition id, Optional<KafkaCheckpoints> checkpoints) {
+        consumer.seek(id, 0); // A poll fails without a position, and checks one with an epoch although it is paused.
+        consumer.pause(List.of(id));
+        positions.addPartition(id, checkpoints);
     }
 
     private void pollRecords() throws IOException {
-        ConsumerRecords<ByteBuffer, ByteBuffer> records;
-        try {
-            records = consumer.poll(POLL_TIMEOUT);
-        } catch (OffsetOutOfRangeException e) {
-            seekIntoRange(e.offsetOutOfRangePartitions());
-            return;
-        }
+        ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
         for (TopicPartition id : records.partitions()) {
             addRecords(id, records.records(id));
         }
+        records.nextOffsets()
+                .forEach((id, next) -> Optional.ofNullable(partitions.get(id))
+                        .ifPresent(partition -> partition.setReadOffset(next.leaderEpoch(), next.offset())));
     }
 
     /** A round in between can pause the partition, whose remaining records are then read again. */
@@ -190,73 +178,118 @@ final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
         for (int index = 0; partition != null && index < records.size(); index++) {
             ConsumerRecord<ByteBuffer, ByteBuffer> record = records.get(index);
             ByteBuffer value = record.value();
-            if (value == null || record.offset() < partition.getReadOffset()) {
-                continue;
-            } else if (!partition.hasRoom(value.remaining(), maxBatchSize) || bufferedSize >= MAX_BUFFERED_SIZE) {
-                sendRound();
-                partition = partitions.get(id);
-            }
-            if (partition != null && !partition.hasRoom(value.remaining(), maxBatchSize)) {
-                statistics.addRejectedRecord(
-                        id + ":" + record.offset(), "the record is larger than a request to the site may be");
-            } else if (partition != null) {
-                partition.addRecord(record.offset(), value);
-                bufferedSize += value.remaining();
-                readSize += value.remaining();
-                readCount++;
+            if (value != null && !addRecord(partition, record, value)) {
+                return;
             }
         }
     }
 
-    private void seekIntoRange(Map<TopicPartition, Long> offsets) throws IOException {
-        topic.checkIdentity();
-        consumer.beginningOffsets(offsets.keySet()).forEach((id, firstOffset) -> {
-            long offset = Objects.requireNonNull(offsets.get(id));
-            if (offset >= firstOffset) {
-                settings.reportNotice(id + ": Kafka has lost records before offset " + offset
-                        + ". New records with their offsets are not counted");
-                consumer.seekToEnd(List.of(id));
-                return;
-            } else if (offset > 0) {
-                settings.reportNotice(id + ": Kafka has deleted the offsets " + offset + " to " + (firstOffset - 1)
-                        + " before they were shipped");
+    /** Returns false if it has paused the partition. */
+    private boolean addRecord(KafkaPartition partition, ConsumerRecord<ByteBuffer, ByteBuffer> record, ByteBuffer value)
+            throws IOException {
+        KafkaPosition position = partition.getReadPosition();
+        KafkaPosition end = position.moveTo(record.leaderEpoch(), record.offset() + 1);
+        if (!end.isAfter(position)) {
+            String notice = "Kafka has reused the offsets before " + position.getOffset()
+                    + " without a later leader epoch, so their new records do not count";
+            if (partition.checkpoints.hasGap() || recovery.recordGap(partition, notice)) {
+                return true;
             }
-            consumer.seek(id, firstOffset);
-        });
+            pausePartition(partition);
+            return false;
+        }
+        readSize += value.remaining();
+        readCount++;
+        boolean canAdd = !position.isInsideRecord();
+        if (!canAdd || bufferedSize >= MAX_BUFFERED_SIZE || !partition.addRecord(end, value, maxBatchSize)) {
+            sendRound();
+            if (!partitions.containsKey(partition.id)) {
+                return false;
+            } else if (!canAdd || !partition.addRecord(end, value, maxBatchSize)) {
+                KafkaPosition start = position.moveTo(record.leaderEpoch(), record.offset());
+                sendLargeRecord(new KafkaLargeRecord(partition, start.enterRecord(), end, value));
+                return partitions.containsKey(partition.id);
+            }
+        }
+        bufferedSize += value.remaining();
+        return true;
+    }
+
+    private void recoverPositions(OffsetOutOfRangeException failure) throws IOException {
+        sendRound();
+        List<KafkaPartition> affected = partitions.values().stream()
+                .filter(partition -> failure.offsetOutOfRangePartitions().getOrDefault(partition.id, -1L)
+                        == partition.getReadOffset())
+                .toList();
+        var ranges = topic.requestRanges(
+                affected.stream().map(partition -> partition.id).toList(), KafkaTopic.REQUEST_TIMEOUT);
+        boolean isAvailable = topic.checkIdentity();
+        for (KafkaPartition partition : affected) {
+            KafkaTopic.findRange(ranges.get(partition.id))
+                    .filter(range -> isAvailable)
+                    .flatMap(range -> recovery.recoverPosition(partition, range, failure))
+                    .ifPresentOrElse(offset -> consumer.seek(partition.id, offset), () -> pausePartition(partition));
+        }
     }
 
     /** Sends the records of all partitions, and waits for the site. */
     private void sendRound() throws IOException {
         partitions.values().forEach(KafkaPartition::trimBuffer);
-        List<KafkaPartition> due = partitions.values().stream()
-                .filter(partition -> partition.getSize() > 0)
-                .toList();
-        for (KafkaPartition partition : settings.allowsMismatches() ? List.<KafkaPartition>of() : due) {
-            checkFirstRecords(partition);
-        }
-        Map<KafkaPartition, ApiException> refusals =
-                runConcurrently(due, partition -> partition.sendRecords(site, settings.format(), statistics));
         bufferedSize = 0;
-        due.forEach(partition -> uncommittedIds.add(partition.id));
-        for (Map.Entry<KafkaPartition, ApiException> refusal : refusals.entrySet()) {
-            int size = refusal.getKey().getSize();
-            if (refusal.getValue().getStatusCode() == 413 && size >= 2 * BatchSender.MIN_BATCH_SIZE) {
-                maxBatchSize = Math.min(maxBatchSize, size / 2);
-                settings.reportNotice(
-                        "HTTP 413 for a batch of " + size + " bytes; continuing with at most " + maxBatchSize);
-            } else if (!BatchSender.isPositionStale(refusal.getValue())) {
-                throw refusal.getValue();
-            }
-            pausePartition(refusal.getKey());
-        }
+        List<KafkaPartition> due =
+                partitions.values().stream().filter(KafkaPartition::isDue).toList();
+        sendPartitions(due, partition -> partition.sendRecords(site, settings.format(), statistics));
         commitOffsets();
     }
 
+    private void sendLargeRecord(KafkaLargeRecord record) throws IOException {
+        sendPartitions(
+                List.of(record.partition()),
+                partition ->
+                        record.sendParts(site, settings.format(), maxBatchSize, statistics, this::checkFirstLines));
+    }
+
+    private void sendPartitions(List<KafkaPartition> due, KafkaRequests.Task<KafkaPartition> task) throws IOException {
+        if (due.isEmpty()) {
+            return;
+        } else if (!topic.checkIdentity()) {
+            due.forEach(this::pausePartition);
+            return;
+        }
+        for (KafkaPartition partition : due) {
+            checkFirstLines(partition.createBatch(settings.format()));
+        }
+        Map<KafkaPartition, ApiException> refusals = requests.runConcurrently(due, task);
+        for (KafkaPartition partition : due) {
+            uncommittedIds.add(partition.id);
+            ApiException refusal = refusals.get(partition);
+            if (refusal != null) {
+                handleRefusal(partition, refusal);
+            }
+        }
+        long watermark =
+                due.stream().mapToLong(KafkaPartition::getWatermark).max().orElse(0);
+        partitions.values().forEach(partition -> partition.checkpoints.setIdleWatermark(watermark));
+    }
+
+    private void handleRefusal(KafkaPartition partition, ApiException refusal) throws ApiException {
+        int size = partition.getRequestSize();
+        if (refusal.getStatusCode() == 413 && size >= 2 * BatchSender.MIN_BATCH_SIZE) {
+            maxBatchSize = Math.min(maxBatchSize, size / 2);
+            settings.reportNotice(
+                    "HTTP 413 for a batch of " + size + " bytes; continuing with at most " + maxBatchSize);
+        } else if (!BatchSender.isPositionStale(refusal)) {
+            throw refusal;
+        }
+        pausePartition(partition);
+    }
+
     /** As for a file, only new options can stop the run because of a ranking. */
-    private void checkFirstRecords(KafkaPartition partition) throws IOException {
-        Batch batch = partition.createBatch(settings.format());
-        boolean isFirst = formatCheck == null;
-        boolean hasNewOptions = isFirst
+    private void checkFirstLines(Batch batch) throws IOException {
+        if (settings.allowsMismatches() || batch.getSize() == 0) {
+            return;
+        }
+        boolean hasNewOptions = formatCheck == null
                 && partitions.values().stream().noneMatch(other -> other.checkpoints.hasFormat(settings.format()));
         formatCheck = formatCheck == null ? new FormatCheck(hasNewOptions) : formatCheck;
         formatCheck.checkBatch(batch);
@@ -265,76 +298,41 @@ final class KafkaShipper implements ConsumerRebalanceListener, AutoCloseable {
         }
     }
 
-    /** The commit carries the checkpoints, and shows the lag to Kafka's tools. A failed one is repeated with the next round. */
+    /** A failed commit is repeated with the next round. */
     private void commitOffsets() {
-        Map<TopicPartition, OffsetAndMetadata> offsets = uncommittedIds.stream()
-                .flatMap(id -> Stream.ofNullable(partitions.get(id)))
-                .collect(Collectors.toMap(
-                        partition -> partition.id,
-                        partition -> new OffsetAndMetadata(
-                                partition.checkpoints.getResumeOffset(), partition.checkpoints.formatText())));
+        Map<TopicPartition, Commit> due = createCommits(uncommittedIds);
         uncommittedIds.clear();
-        if (!offsets.isEmpty()) {
-            consumer.commitAsync(offsets, (ignored, failure) -> {
-                if (failure != null) {
-                    uncommittedIds.addAll(offsets.keySet());
-                }
-            });
+        commits.writeAsync(due, uncommittedIds);
+    }
+
+    private Map<TopicPartition, Commit> createCommits(Collection<TopicPartition> ids) {
+        Map<TopicPartition, Commit> result = new HashMap<>();
+        for (TopicPartition id : ids) {
+            Optional.ofNullable(partitions.get(id))
+                    .map(partition -> partition.checkpoints)
+                    .or(() -> positions.findCheckpoints(id))
+                    .ifPresent(checkpoints -> result.put(id, new Commit(Kind.SHIPPED, checkpoints)));
+        }
+        return result;
+    }
+
+    /** Returns false while the consumer checks the partition for a truncation. */
+    private boolean isPositionValid(TopicPartition id) {
+        try {
+            return consumer.position(id, Duration.ZERO) >= 0;
+        } catch (TimeoutException e) {
+            return false;
         }
     }
 
-    /** Call it after a round. Each partition is a sender of the site, so none is missed when it moves to another shipper. */
     private void reportLag() throws IOException {
-        topic.checkIdentity();
-        StreamPositions answer = SiteSession.queryPosition(site, processName);
-        if (!answer.processId()
-                .equals(siteProcessId)) { // It may have started from a backup, and an idle partition would not notice.
-            siteProcessId = answer.processId();
+        if (!reporter.reportLag(partitions, positions, this::isPositionValid)) {
             List.copyOf(partitions.values()).forEach(this::pausePartition);
         }
-        long askedAtNs = System.nanoTime();
-        Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions.keySet(), REQUEST_TIMEOUT);
-        long backlogCount = 0;
-        for (KafkaPartition partition : partitions.values()) {
-            long shippedOffset = consumer.position(partition.id, REQUEST_TIMEOUT);
-            long endOffset = endOffsets.getOrDefault(partition.id, Long.MAX_VALUE);
-            partition.updateLag(shippedOffset, endOffset, askedAtNs);
-            backlogCount += Math.max(0, endOffset - shippedOffset);
-        }
+        positions.retryPartitions();
+        long backlogCount = partitions.values().stream()
+                .mapToLong(partition -> partition.lag.getBacklogCount())
+                .sum();
         backlogSize = backlogCount * (readSize / Math.max(1, readCount));
-        var unused = runConcurrently(List.copyOf(partitions.values()), partition -> {
-            try {
-                site.reportSender(
-                        partition.streamId,
-                        new SenderReport(
-                                "kafka:" + partition.id, processName, partition.getLagMs(), answer.clockMs(), null));
-            } catch (IOException e) {
-                return; // A later report replaces it.
-            }
-        });
-    }
-
-    /** Returns the refusals of the site, once every task has ended. Any other failure is thrown. */
-    private Map<KafkaPartition, ApiException> runConcurrently(List<KafkaPartition> targets, PartitionTask task)
-            throws IOException {
-        Map<KafkaPartition, ApiException> refusals = new ConcurrentHashMap<>();
-        List<Callable<Boolean>> calls = targets.stream()
-                .<Callable<Boolean>>map(partition -> () -> {
-                    try {
-                        task.run(partition);
-                    } catch (ApiException e) {
-                        refusals.put(partition, e);
-                    }
-                    return true;
-                })
-                .toList();
-        try {
-            for (Future<Boolean> call : senders.invokeAll(calls)) {
-                call.get();
-            }
-        } catch (ExecutionException | InterruptedException e) {
-            throw Shipper.convertFailure(e);
-        }
-        return refusals;
     }
 }

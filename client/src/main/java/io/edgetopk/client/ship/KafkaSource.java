@@ -8,19 +8,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
-import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /** The entry points to a Kafka topic. They turn the failures of Kafka's client into {@link IOException}s that name the topic. */
 final class KafkaSource {
     private static final int SAMPLE_RECORD_COUNT = 10_000;
-    private static final Duration SAMPLE_TIMEOUT = Duration.ofSeconds(3);
+    private static final int MAX_REQUEST_COUNT = 8;
 
     private KafkaSource() {}
 
@@ -34,26 +37,39 @@ final class KafkaSource {
             BooleanSupplier isStopped)
             throws IOException {
         checkFormat(settings.format());
-        try (var topic = new KafkaTopic(kafka);
-                var shipper = new KafkaShipper(site, topic, settings, statistics)) {
+        ExecutorService executor = Executors.newFixedThreadPool(MAX_REQUEST_COUNT, Follower::createDaemonThread);
+        try (var connection = new KafkaConnection(kafka);
+                var shipper = new KafkaShipper(
+                        site, connection, settings, statistics, new KafkaRequests(executor), System::nanoTime)) {
             backlogListener.accept(shipper::getBacklogSize);
-            shipper.shipRecords(isStopped);
-        } catch (IOException | KafkaException e) {
-            throw new IOException("cannot ship topic " + kafka.topic() + " of " + kafka.brokers(), e);
+            while (!isStopped.getAsBoolean()) {
+                shipper.shipRecords();
+            }
+        } catch (IOException | KafkaException | UnsatisfiedLinkError e) {
+            throw explainFailure("ship", kafka, e);
+        } finally {
+            executor.shutdownNow();
         }
     }
 
     /** Returns the values of some of the topic's first records, as lines. It joins no group. */
     static InputStream readSample(KafkaSettings kafka, LogFormat format) throws IOException {
         checkFormat(format);
-        try (var topic = new KafkaTopic(kafka);
-                KafkaConsumer<ByteBuffer, ByteBuffer> consumer = topic.createConsumer(null)) {
-            consumer.assign(topic.listPartitions());
-            consumer.seekToBeginning(topic.listPartitions());
+        try (var connection = new KafkaConnection(kafka);
+                var consumer = connection.createConsumer(null)) {
+            List<TopicPartition> ids = new KafkaTopic(connection, notice -> {}).listPartitions();
+            consumer.assign(ids);
+            consumer.seekToBeginning(ids);
             var lines = new ByteArrayOutputStream();
-            for (int recordCount = 0; recordCount < SAMPLE_RECORD_COUNT; ) {
-                ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(SAMPLE_TIMEOUT);
-                recordCount += records.isEmpty() ? SAMPLE_RECORD_COUNT : records.count();
+            long advancedAtNs = System.nanoTime();
+            int recordCount = 0;
+            while (recordCount < SAMPLE_RECORD_COUNT
+                    && System.nanoTime() - advancedAtNs < TimeUnit.MILLISECONDS.toNanos(KafkaConnection.TIMEOUT_MS)
+                    && ids.stream().anyMatch(id -> consumer.currentLag(id).orElse(1) > 0)) {
+                // A poll without records can have advanced past aborted ones.
+                ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(KafkaTopic.SHORT_TIMEOUT);
+                advancedAtNs = records.nextOffsets().isEmpty() ? advancedAtNs : System.nanoTime();
+                recordCount += records.count();
                 for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
                     if (record.value() != null) {
                         Channels.newChannel(lines).write(record.value());
@@ -62,9 +78,18 @@ final class KafkaSource {
                 }
             }
             return new ByteArrayInputStream(lines.toByteArray());
-        } catch (IOException | KafkaException e) {
-            throw new IOException("cannot read topic " + kafka.topic() + " of " + kafka.brokers(), e);
+        } catch (IOException | KafkaException | UnsatisfiedLinkError e) {
+            throw explainFailure("read", kafka, e);
         }
+    }
+
+    private static IOException explainFailure(String verb, KafkaSettings kafka, Throwable failure) {
+        return new IOException(
+                "cannot " + verb + " topic " + kafka.topic() + " of " + kafka.brokers(),
+                failure instanceof UnsatisfiedLinkError
+                        ? new IOException("cannot load the library that decompresses its records; add"
+                                + " -Djava.io.tmpdir=DIR to EDGETOPK_JAVA_OPTS, with a DIR that is not noexec")
+                        : failure);
     }
 
     /** The site would take the first record of every batch for the header. */

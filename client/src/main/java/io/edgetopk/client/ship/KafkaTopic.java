@@ -1,134 +1,162 @@
 package io.edgetopk.client.ship;
 
+import io.edgetopk.client.ship.KafkaCluster.Description;
+import io.edgetopk.client.ship.KafkaCluster.Range;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
-/** One topic of a Kafka cluster: its identity, and its consumers. */
-final class KafkaTopic implements AutoCloseable {
-    private static final int START_TIMEOUT_MS = 15_000;
-    private static final int CHECK_TIMEOUT_MS = 1000;
+/** The identity of one topic, its partitions, and the names that derive from them. */
+final class KafkaTopic {
+    /** Limits a request without whose answer the shipper cannot continue. It is repeated afterwards. */
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    private final KafkaSettings settings;
-    private final Admin admin;
-    private final String clusterId;
-    private final TopicDescription description;
+    /** Limits the wait for an answer that can also be used later. */
+    static final Duration SHORT_TIMEOUT = Duration.ofMillis(200);
 
-    /** Throws if no broker answers, or the topic does not exist. */
-    KafkaTopic(KafkaSettings settings) throws IOException {
-        this.settings = settings;
-        admin = Admin.create(createProperties(
-                Map.of("default.api.timeout.ms", START_TIMEOUT_MS, "request.timeout.ms", START_TIMEOUT_MS)));
+    private static final long NO_ID_TAG = computeTag(Uuid.ZERO_UUID);
+
+    private final KafkaCluster cluster;
+    private final Consumer<String> noticeListener;
+    private Uuid topicId;
+    private int partitionCount;
+    private boolean isAvailable = true;
+
+    /** Throws if the topic does not exist. */
+    KafkaTopic(KafkaCluster cluster, Consumer<String> noticeListener) throws IOException {
+        this.cluster = cluster;
+        this.noticeListener = noticeListener;
         try {
-            clusterId = admin.describeCluster().clusterId().get();
-            description = describeTopic(START_TIMEOUT_MS);
+            Description description = cluster.describeTopic().get();
+            topicId = description.topicId();
+            partitionCount = description.partitionCount();
         } catch (ExecutionException | InterruptedException e) {
-            close();
-            if (e.getCause() instanceof UnknownTopicOrPartitionException) {
-                throw new IOException("the topic does not exist");
-            } else if (e.getCause() instanceof TimeoutException) {
-                throw new IOException("no broker has answered within " + START_TIMEOUT_MS / 1000
-                        + " s; check the addresses, and security.protocol");
-            }
-            throw new IOException(e.getCause());
+            throw e.getCause() instanceof UnknownTopicOrPartitionException
+                    ? new IOException("the topic does not exist")
+                    : new IOException(e.getCause());
         }
     }
 
-    String getName() {
-        return settings.topic();
-    }
-
-    /** Returns the partitions that the topic had when it was opened. */
+    /** Returns the partitions that the topic had at the last {@link #checkIdentity}. */
     List<TopicPartition> listPartitions() {
-        return description.partitions().stream()
-                .map(partition -> new TopicPartition(getName(), partition.partition()))
+        return IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(cluster.getTopicName(), index))
                 .toList();
     }
 
-    /** Returns the site's stream for {@code partition}. A topic that is created again has other streams. */
+    /** Returns the site's stream for {@code partition}. A topic that is created again has other streams, if it has an id. */
     String getStreamId(TopicPartition partition) {
-        String identity = "kafka " + clusterId + " " + description.topicId() + " " + partition;
-        return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).toString();
+        return hashName(topicId + " " + partition);
     }
 
-    /** Throws if the name now belongs to another topic, whose offsets the streams do not describe. A failed request passes. */
-    void checkIdentity() throws IOException {
+    /** Returns the stream that {@code partition} has while its brokers give the topic no id. */
+    String getStreamIdWithoutTopicId(TopicPartition partition) {
+        return hashName(Uuid.ZERO_UUID + " " + partition);
+    }
+
+    /** Returns the stream for a value that all topics of this name share. */
+    String getSharedStreamId(String valueName) {
+        return hashName(cluster.getTopicName()) + "-" + valueName;
+    }
+
+    /** The site takes equal names for one sender, so it includes the cluster. */
+    String getSenderName(TopicPartition partition) {
+        return "kafka:" + partition + "@" + cluster.getClusterId();
+    }
+
+    boolean hasId() {
+        return !topicId.equals(Uuid.ZERO_UUID);
+    }
+
+    /** Returns a positive hash of the topic's id, which fits the offset of a stream. */
+    long getTag() {
+        return computeTag(topicId);
+    }
+
+    /** Returns whether {@code tag} can be this topic's, before or after an upgrade of the brokers has given it an id. */
+    boolean matchesTag(long tag) {
+        return tag == getTag() || tag == NO_ID_TAG || !hasId();
+    }
+
+    /**
+     * Kafka's consumer follows a topic's name. Call this after reading records or offsets, and use them only if it returns true.
+     *
+     * @throws IOException if the name now belongs to another topic, whose offsets the streams do not describe
+     */
+    boolean checkIdentity() throws IOException {
+        Description description;
         try {
-            if (!describeTopic(CHECK_TIMEOUT_MS).topicId().equals(description.topicId())) {
-                throw new IOException("the topic was deleted and created again; start ship again to count the new one");
-            }
-        } catch (ExecutionException e) {
-            return; // The consumer logs why the brokers or the topic are unavailable.
+            description = cluster.describeTopic().get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            Throwable cause = e.getCause();
+            reportUnavailable(
+                    cause == null ? "no reply within " + REQUEST_TIMEOUT.toSeconds() + " s" : cause.getMessage());
+            return false;
         } catch (InterruptedException e) {
             throw Shipper.convertFailure(e);
         }
-    }
-
-    /** The site holds the positions, so each site has a group of its own. A consumer without a site joins none. */
-    KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(@Nullable String siteId) {
-        Map<String, Object> defaults = new HashMap<>(Map.of(
-                "isolation.level",
-                "read_committed",
-                "allow.auto.create.topics",
-                false,
-                // Fewer and larger fetches cost less CPU time, and delay a record by at most this wait.
-                "fetch.min.bytes",
-                1 << 20,
-                "fetch.max.wait.ms",
-                100,
-                "fetch.max.bytes",
-                8 << 20,
-                "max.poll.records",
-                5000,
-                "receive.buffer.bytes",
-                -1));
-        if (!"consumer".equalsIgnoreCase(settings.properties().get("group.protocol"))) {
-            // A killed shipper keeps its partitions this long. A false timeout counts nothing twice.
-            defaults.putAll(Map.of("session.timeout.ms", 6000, "heartbeat.interval.ms", 1000));
+        if (!hasId()) {
+            topicId = description.topicId();
+        } else if (!description.topicId().equals(topicId)
+                && !description.topicId().equals(Uuid.ZERO_UUID)) {
+            throw new IOException("the topic was deleted and created again; start ship again to count the new one");
         }
-        Map<String, Object> properties = createProperties(defaults);
-        properties.putAll(Map.of("enable.auto.commit", false, "auto.offset.reset", "none"));
-        properties.compute(
-                "group.id",
-                (name, prefix) ->
-                        siteId == null ? null : Objects.requireNonNullElse(prefix, "edgetopk") + "-" + siteId);
-        return new KafkaConsumer<>(properties, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+        partitionCount = description.partitionCount();
+        isAvailable = true;
+        return true;
     }
 
-    @Override
-    public void close() {
-        admin.close(Duration.ZERO);
+    /** Reports only the first failure since the last successful {@link #checkIdentity}. */
+    void reportUnavailable(@Nullable String cause) {
+        if (isAvailable) {
+            noticeListener.accept("Kafka does not answer, and is retried without limit: " + cause);
+        }
+        isAvailable = false;
     }
 
-    private TopicDescription describeTopic(int timeoutMs) throws ExecutionException, InterruptedException {
-        return Objects.requireNonNull(
-                admin.describeTopics(List.of(getName()), new DescribeTopicsOptions().timeoutMs(timeoutMs))
-                        .allTopicNames()
-                        .get()
-                        .get(getName()));
+    /** Returns once all partitions have answered, or after {@code timeout}. It asks none while Kafka is unavailable. */
+    Map<TopicPartition, CompletableFuture<Range>> requestRanges(Collection<TopicPartition> ids, Duration timeout)
+            throws IOException {
+        Map<TopicPartition, CompletableFuture<Range>> ranges = isAvailable ? cluster.requestRanges(ids) : Map.of();
+        try {
+            CompletableFuture.allOf(ranges.values().toArray(CompletableFuture[]::new))
+                    .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            return ranges; // The other partitions have their answers.
+        } catch (InterruptedException e) {
+            throw Shipper.convertFailure(e);
+        }
+        return ranges;
     }
 
-    private Map<String, Object> createProperties(Map<String, Object> defaults) {
-        Map<String, Object> properties = new HashMap<>(defaults);
-        properties.putAll(Map.of("client.id", "edgetopk-ship", "enable.metrics.push", false, "metric.reporters", ""));
-        properties.putAll(settings.properties());
-        properties.put("bootstrap.servers", settings.brokers());
-        return properties;
+    /** Returns nothing if {@code request} is absent, pending or has failed. */
+    static Optional<Range> findRange(@Nullable CompletableFuture<Range> request) {
+        return request != null && request.isDone() && !request.isCompletedExceptionally()
+                ? Optional.of(request.join())
+                : Optional.empty();
+    }
+
+    private String hashName(String name) {
+        String identity = "kafka " + cluster.getClusterId() + " " + name;
+        return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+
+    private static long computeTag(Uuid id) {
+        return ((id.getMostSignificantBits() ^ id.getLeastSignificantBits()) >>> 8) + 1;
     }
 }

@@ -6,6 +6,7 @@ import io.edgetopk.client.api.StreamPositions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +23,8 @@ class KafkaCheckpointsTest {
     void newLogResumesAfterTheRecordsThatTheClusterKeepsOfTheLostOne(
             int ackCount, long keptWatermark, long expectedOffset) {
         assertThat(continueAt(createCheckpoints(ackCount), "0b", keptWatermark, 0)
-                        .getResumeOffset())
+                        .getResumePosition()
+                        .value())
                 .isEqualTo(expectedOffset);
         assertThat(notices).isEmpty();
     }
@@ -30,7 +32,9 @@ class KafkaCheckpointsTest {
     /** Asserts the symptom of a known issue: the checkpoints cover only the last 12 s. */
     @Test
     void knownBugKeptWatermarkBeforeTheOldestCheckpointLeavesAGapWithANotice() {
-        assertThat(continueAt(createCheckpoints(100), "0b", 4099, 0).getResumeOffset())
+        assertThat(continueAt(createCheckpoints(100), "0b", 4099, 0)
+                        .getResumePosition()
+                        .value())
                 .isEqualTo(910);
         assertThat(notices).singleElement().asString().contains("not sent again");
     }
@@ -38,23 +42,27 @@ class KafkaCheckpointsTest {
     @ParameterizedTest
     @CsvSource({"0,500", "520,520", "530,530", "777,777"})
     void sameLogResumesAtTheSitesOffsetWhateverWasCommitted(long siteOffset, long expectedOffset) {
-        assertThat(continueAt(createCheckpoints(3), "0a", 0, siteOffset).getResumeOffset())
+        assertThat(continueAt(createCheckpoints(3), "0a", 0, siteOffset)
+                        .getResumePosition()
+                        .value())
                 .isEqualTo(expectedOffset);
     }
 
     @Test
     void secondLostLogResumesWhereItBegan() {
         KafkaCheckpoints second = continueAt(createCheckpoints(3), "0b", 200, 0);
-        second.addCheckpoint(50, 600);
+        second.addCheckpoint(50, new KafkaPosition(600), false);
 
-        assertThat(continueAt(second, "0c", 200, 0).getResumeOffset()).isEqualTo(520);
+        assertThat(continueAt(second, "0c", 200, 0).getResumePosition().value()).isEqualTo(520);
     }
 
     /** An open bug: the lost log has reported a batch with the offsets 530 to 539, whose acknowledgement never arrived. */
     @Test
     void knownBugReportedBatchWithoutAcknowledgementIsSentAgainWithANotice() {
         endOffset = 540;
-        assertThat(continueAt(createCheckpoints(3), "0b", 310, 0).getResumeOffset())
+        assertThat(continueAt(createCheckpoints(3), "0b", 310, 0)
+                        .getResumePosition()
+                        .value())
                 .isEqualTo(530);
         assertThat(notices).singleElement().asString().contains("offset 530", "count twice if it had reported them");
     }
@@ -62,7 +70,9 @@ class KafkaCheckpointsTest {
     @Test
     void partitionWithoutLaterRecordsResumesAtItsEndWithoutANotice() {
         endOffset = 530;
-        assertThat(continueAt(createCheckpoints(3), "0b", 9000, 0).getResumeOffset())
+        assertThat(continueAt(createCheckpoints(3), "0b", 9000, 0)
+                        .getResumePosition()
+                        .value())
                 .isEqualTo(530);
         assertThat(notices).isEmpty();
     }
@@ -70,13 +80,45 @@ class KafkaCheckpointsTest {
     @Test
     void metadataOfAnotherProgramIsNoCheckpoint() {
         assertThat(KafkaCheckpoints.parse("")).isEmpty();
-        assertThat(KafkaCheckpoints.parse("0a 1 2 3")).isEmpty();
+        assertThat(KafkaCheckpoints.parseLegacy("0a 1 2 3")).isEmpty();
+    }
+
+    @Test
+    void partitionThatWasIdleUpToTheKeptWatermarkResumesWithoutANotice() {
+        KafkaCheckpoints checkpoints = createCheckpoints(3);
+        checkpoints.setIdleWatermark(400);
+
+        assertThat(continueAt(checkpoints, "0b", 400, 0).getResumePosition().value())
+                .isEqualTo(530);
+        assertThat(notices).isEmpty();
+    }
+
+    @Test
+    void keptWatermarkAmongAcknowledgementsWithoutACommitGivesANotice() {
+        KafkaCheckpoints nextOwner = continueAt(createCheckpoints(3), "0a", 0, 900);
+
+        assertThat(continueAt(nextOwner, "0b", 700, 0).getResumePosition().value())
+                .isEqualTo(530);
+        assertThat(notices).singleElement().asString().contains("offset 530", "count twice");
+    }
+
+    @Test
+    void emptyRangesDisplaceNoAcknowledgement() {
+        KafkaCheckpoints checkpoints = createCheckpoints(3);
+        for (int offset = 531; offset <= 700; offset++) {
+            checkpoints.addEmptyRange(new KafkaPosition(offset));
+        }
+
+        assertThat(continueAt(checkpoints, "0b", 299, 0).getResumePosition().value())
+                .isEqualTo(520);
+        assertThat(continueAt(checkpoints, "0b", 300, 0).getResumePosition().value())
+                .isEqualTo(700);
     }
 
     private static KafkaCheckpoints createCheckpoints(int ackCount) {
-        var checkpoints = new KafkaCheckpoints("0a", FLOOR);
+        var checkpoints = new KafkaCheckpoints("0a", new KafkaPosition(FLOOR));
         for (long ack = 1; ack <= ackCount; ack++) {
-            checkpoints.addCheckpoint(100 * ack, FLOOR + 10 * ack);
+            checkpoints.addCheckpoint(100 * ack, new KafkaPosition(FLOOR + 10 * ack), false);
         }
         return checkpoints;
     }
@@ -85,6 +127,11 @@ class KafkaCheckpointsTest {
         var site = new StreamPositions("s1", logId, "process", 0, Map.of("0a", keptWatermark), List.of());
         return KafkaCheckpoints.parse(committed.formatText())
                 .orElseThrow()
-                .continueAt(site, new StreamPositions.Position(siteOffset, siteOffset), () -> endOffset, notices::add);
+                .continueAt(
+                        site,
+                        new StreamPositions.Position(siteOffset, siteOffset),
+                        Optional.empty(),
+                        new KafkaCluster.Range(0, endOffset, Optional.empty()),
+                        notices::add);
     }
 }

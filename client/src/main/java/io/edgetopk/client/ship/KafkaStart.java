@@ -1,0 +1,96 @@
+package io.edgetopk.client.ship;
+
+import io.edgetopk.client.ship.KafkaCluster.Range;
+import io.edgetopk.client.ship.KafkaCommits.Commit;
+import io.edgetopk.client.ship.KafkaCommits.Kind;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Decides where the partitions of a topic start in a site's log that has nothing of them. The decision is committed to the group for all
+ * partitions, and then marked at the site, before any partition is opened. So a later run, or another shipper, never decides again.
+ */
+final class KafkaStart {
+    private final KafkaTopic topic;
+    private final boolean startsAtEnd;
+
+    /** With {@code startsAtEnd}, the partitions' ends at the start of this process. */
+    private final Map<TopicPartition, CompletableFuture<Range>> initialRanges;
+
+    /** Create it before any wait for the site, so that the records that arrive meanwhile count. */
+    KafkaStart(KafkaTopic topic, boolean startsAtEnd) throws IOException {
+        this.topic = topic;
+        this.startsAtEnd = startsAtEnd;
+        initialRanges =
+                startsAtEnd ? topic.requestRanges(topic.listPartitions(), KafkaTopic.REQUEST_TIMEOUT) : Map.of();
+    }
+
+    /**
+     * Returns false if it must be called again. Only a member of the group may call it, since the site's other topics share the group.
+     *
+     * @param state has all partitions
+     * @param known checkpoints that can be newer than the committed ones
+     */
+    boolean recordStart(KafkaSiteState state, KafkaCommits commits, Map<TopicPartition, KafkaCheckpoints> known)
+            throws IOException {
+        List<TopicPartition> ids = topic.listPartitions();
+        state.recordSuccessor(ids);
+        if (state.isStartRecorded()) {
+            return true;
+        }
+        Map<TopicPartition, Commit> committed = commits.readCommits(ids);
+        known.forEach((id, checkpoints) -> committed.put(id, new Commit(Kind.SHIPPED, checkpoints)));
+        List<Kind> kinds = committed.values().stream().map(Commit::kind).toList();
+        boolean isHistoryKnown = ids.stream().anyMatch(state::hasBegun)
+                || kinds.contains(Kind.SHIPPED)
+                || kinds.contains(Kind.OTHER_TOPIC);
+        boolean isFirstRun = !isHistoryKnown && !kinds.contains(Kind.FOREIGN) && !kinds.contains(Kind.HELD);
+        Map<TopicPartition, Commit> starts = new HashMap<>();
+        for (TopicPartition id : ids) {
+            Kind kind = Objects.requireNonNull(committed.get(id)).kind();
+            if (state.hasBegun(id) || (kind != Kind.ABSENT && kind != Kind.FOREIGN)) {
+                continue;
+            }
+            if (startsAtEnd && isFirstRun) {
+                starts.put(id, createEndCommit(id, state.getAnswer().logId()));
+            } else if (state.hasKeptLog() && (kind == Kind.FOREIGN || !isHistoryKnown)) {
+                starts.put(id, new Commit(Kind.HELD));
+            }
+        }
+        if (!commits.writeAndWait(starts)) {
+            return false;
+        }
+        state.markStartRecorded();
+        return true;
+    }
+
+    /**
+     * Returns the floor of a partition that has neither checkpoints nor a stream, or nothing while an operator must decide. Since {@link
+     * #recordStart} has replaced any earlier commit of another program, such a commit is that decision.
+     */
+    Optional<KafkaPosition> findFloor(TopicPartition id, Commit commit, Range range, boolean hasKeptLog) {
+        if (commit.kind() == Kind.START_AT_END) {
+            return Optional.of(
+                    KafkaTopic.findRange(initialRanges.get(id)).orElse(range).getEndPosition());
+        } else if (commit.kind() == Kind.HELD && hasKeptLog && range.startOffset() < range.endOffset()) {
+            return Optional.empty();
+        }
+        long offset = commit.kind() == Kind.FOREIGN && hasKeptLog ? commit.offset() : 0;
+        return Optional.of(new KafkaPosition(Math.max(range.startOffset(), Math.min(offset, range.endOffset()))));
+    }
+
+    private Commit createEndCommit(TopicPartition id, String logId) {
+        if (!initialRanges.containsKey(id)) { // It was added since.
+            return new Commit(Kind.START, new KafkaCheckpoints(logId, KafkaPosition.ZERO));
+        }
+        return KafkaTopic.findRange(initialRanges.get(id))
+                .map(range -> new Commit(Kind.START, new KafkaCheckpoints(logId, range.getEndPosition())))
+                .orElse(new Commit(Kind.START_AT_END));
+    }
+}
