@@ -1,11 +1,14 @@
 package io.edgetopk.cli.client;
 
 import io.edgetopk.cli.process.ProgramRun;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -40,10 +43,13 @@ final class KafkaBroker implements AutoCloseable {
             """;
 
     private final String address = "127.0.0.1:" + TestCluster.findFreePort();
-    private final ProgramRun process;
+    private final Path directory;
+    private final Path config;
     private final Admin admin;
+    private ProgramRun process;
 
     KafkaBroker(Path directory) throws Exception {
+        this.directory = directory;
         Path data = directory.resolve("kafka");
         new Formatter()
                 .setPrintStream(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8))
@@ -53,20 +59,10 @@ final class KafkaBroker implements AutoCloseable {
                 .setMetadataLogDirectory(data.toString())
                 .addDirectory(data.toString())
                 .run();
-        Path config = Files.writeString(
+        config = Files.writeString(
                 directory.resolve("server.properties"),
                 CONFIG.formatted(address, "127.0.0.1:" + TestCluster.findFreePort(), data));
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        process = new ProgramRun(
-                new ProcessBuilder(
-                        java,
-                        "-Xmx512m",
-                        "-XX:TieredStopAtLevel=1",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        "kafka.Kafka",
-                        config.toString()),
-                directory);
+        process = startProcess();
         admin = Admin.create(
                 Map.of("bootstrap.servers", address, "default.api.timeout.ms", (int) ProgramRun.TIMEOUT.toMillis()));
     }
@@ -84,6 +80,10 @@ final class KafkaBroker implements AutoCloseable {
         admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
                 .all()
                 .get();
+        awaitPartitions(name, partitionCount);
+    }
+
+    void awaitPartitions(String name, int partitionCount) {
         Map<TopicPartition, OffsetSpec> partitions = IntStream.range(0, partitionCount)
                 .boxed()
                 .collect(Collectors.toMap(index -> new TopicPartition(name, index), index -> OffsetSpec.latest()));
@@ -98,9 +98,38 @@ final class KafkaBroker implements AutoCloseable {
         return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
     }
 
+    /** Returns the file with the first records of the topic's partition 0. */
+    Path getSegment(String topic) {
+        return directory.resolve("kafka").resolve(topic + "-0").resolve("0".repeat(20) + ".log");
+    }
+
+    /** Acts like a power loss that leaves only {@code size} bytes of {@link #getSegment}. */
+    void restartWithShorterSegment(String topic, long size) throws Exception {
+        process.getProcess().destroyForcibly().waitFor();
+        try (var segment = FileChannel.open(getSegment(topic), StandardOpenOption.WRITE)) {
+            segment.truncate(size);
+        }
+        process = startProcess();
+        awaitPartitions(topic, 1);
+    }
+
     @Override
     public void close() {
         admin.close(Duration.ZERO);
         process.close();
+    }
+
+    private ProgramRun startProcess() throws IOException {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        return new ProgramRun(
+                new ProcessBuilder(
+                        java,
+                        "-Xmx512m",
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        "kafka.Kafka",
+                        config.toString()),
+                directory);
     }
 }

@@ -17,8 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +41,7 @@ class ShipKafkaIT {
     private final List<ProgramRun> shippers = new ArrayList<>();
 
     private List<String> javaOptions = List.of();
+    private String properties = "";
 
     @TempDir
     private Path directory;
@@ -178,13 +183,96 @@ class ShipKafkaIT {
     }
 
     @Test
+    void countsTheRecordsThatReuseTheOffsetsOfATruncation() throws Exception {
+        broker.createTopic("truncated", PARTITION_COUNT);
+        produceRecords("truncated", "synced", "none");
+        long syncedSize = Files.size(broker.getSegment("truncated"));
+        produceRecords("truncated", "unsynced", "none");
+        try (var cluster = new TestCluster(directory, 1, 1, 0)) {
+            ProgramRun shipper = startShipper(cluster, "truncated");
+            cluster.assertCounts(counts);
+            shipper.getProcess().destroy();
+            shipper.waitForExit();
+
+            broker.restartWithShorterSegment("truncated", syncedSize);
+            produceRecords("truncated", "reused", "none");
+            produceRecords("truncated", "later", "none");
+            startShipper(cluster, "truncated");
+
+            cluster.assertCounts(counts);
+        }
+    }
+
+    @Test
+    void lagsBehindAnOpenTransactionReadsAnAddedPartitionAndFlagsDeletedRecords() throws Exception {
+        broker.createTopic("lag", 1);
+        try (var cluster = new TestCluster(directory, 1, 1, 0);
+                KafkaProducer<String, String> producer =
+                        broker.createProducer(Map.of("transactional.id", "lag", "transaction.timeout.ms", 600_000))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("lag", 0, null, "deleted")).get();
+            properties = "request.timeout.ms=30000\nheartbeat.interval.ms=6000\n";
+            ProgramRun shipper = startShipper(cluster, "lag");
+            awaitCondition().until(() -> readSenders(cluster).path("senders").size() == 1);
+
+            broker.getAdmin()
+                    .createPartitions(Map.of("lag", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            broker.awaitPartitions("lag", 2);
+            try (KafkaProducer<String, String> other =
+                    broker.createProducer(Map.of("compression.type", "lz4", "max.request.size", 8 << 20))) {
+                String key = "k".repeat(1000);
+                other.send(new ProducerRecord<>("lag", 1, null, (key + "\n").repeat(5000)))
+                        .get();
+                counts.put(key, 5000);
+            }
+            cluster.assertCounts(counts);
+            awaitLaggingSender(cluster, "kafka:lag-0");
+
+            shipper.getProcess().destroy();
+            shipper.waitForExit();
+            producer.commitTransaction();
+            broker.getAdmin()
+                    .deleteRecords(Map.of(new TopicPartition("lag", 0), RecordsToDelete.beforeOffset(1)))
+                    .all()
+                    .get();
+            ProgramRun next = startShipper(cluster, "lag");
+            awaitCondition()
+                    .until(() -> readSenders(cluster).findValues("lag_ms").stream()
+                            .allMatch(lagMs -> lagMs.asLong() < 10_000));
+            awaitLaggingSender(cluster, "kafka:lag-0");
+            assertThat(next.readStderr()).contains("lag-0: Kafka has deleted the offsets 0 to 0");
+        }
+    }
+
+    @Test
     void dryRunShowsKeysAndAMissingTopicIsAnError() throws Exception {
         broker.createTopic("sample", PARTITION_COUNT);
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "sample"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            for (int index = 0; index < 3000 * PARTITION_COUNT; index++) { // More than one fetch of each partition.
+                var unused =
+                        producer.send(new ProducerRecord<>("sample", index % PARTITION_COUNT, null, "x".repeat(1000)));
+            }
+            producer.flush();
+            producer.abortTransaction();
+        }
         produceRecords("sample", "/a", "none");
         Object[] arguments = {
             "ship", "--dry-run", "--format=keys", "--kafka-brokers", broker.getAddress(), "--kafka-topic=sample"
         };
 
+        // The abort's markers are written asynchronously, and hide the later records until then.
+        awaitCondition()
+                .until(() -> broker.getAdmin()
+                                .describeTransactions(List.of("sample"))
+                                .description("sample")
+                                .get()
+                                .state()
+                        == TransactionState.COMPLETE_ABORT);
         assertThat(ProgramRun.runEdgetopk(directory, arguments)).contains("key /a", "100 counted");
 
         arguments[arguments.length - 1] = "--kafka-topic=absent";
@@ -194,7 +282,8 @@ class ShipKafkaIT {
     }
 
     private ProgramRun startShipper(TestCluster cluster, String topic, String... options) throws IOException {
-        Path config = Files.writeString(directory.resolve("kafka.properties"), "\uFEFFgroup.id=" + topic + "\r\n");
+        Path config = Files.writeString(
+                directory.resolve("kafka.properties"), "\uFEFFgroup.id=" + topic + "\r\n" + properties);
         Stream<Object> arguments = Stream.of(
                 "ship",
                 "--url",
@@ -251,6 +340,16 @@ class ShipKafkaIT {
     private static void awaitProgress(TestCluster cluster) throws IOException {
         long watermark = cluster.getWatermark("s1");
         awaitCondition().until(() -> cluster.getWatermark("s1") > watermark + 200);
+    }
+
+    /** Waits until exactly one sender lags although it reports. */
+    private static void awaitLaggingSender(TestCluster cluster, String namePrefix) {
+        awaitCondition()
+                .untilAsserted(() -> assertThat(readSenders(cluster).path("senders"))
+                        .filteredOn(sender -> sender.path("lagging").asBoolean())
+                        .singleElement()
+                        .matches(sender -> sender.path("name").asText().startsWith(namePrefix)
+                                && sender.path("silent_ms").asLong() < 5000));
     }
 
     private static void awaitMembers(int memberCount) {

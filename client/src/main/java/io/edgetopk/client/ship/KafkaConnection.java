@@ -39,7 +39,7 @@ final class KafkaConnection implements KafkaCluster, AutoCloseable {
     /** Throws if no broker answers. */
     KafkaConnection(KafkaSettings settings) throws IOException {
         this.settings = settings;
-        admin = Admin.create(createProperties(Map.of()));
+        admin = Admin.create(createProperties(settings, Map.of()));
         try {
             clusterId = admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
                     .clusterId()
@@ -122,7 +122,7 @@ final class KafkaConnection implements KafkaCluster, AutoCloseable {
             // A killed shipper keeps its partitions this long. A false timeout counts nothing twice.
             defaults.putAll(Map.of("session.timeout.ms", Math.max(6000, 3 * intervalMs), name, intervalMs));
         }
-        Map<String, Object> properties = createProperties(defaults);
+        Map<String, Object> properties = createProperties(settings, defaults);
         properties.putAll(Map.of("enable.auto.commit", false, "auto.offset.reset", "none"));
         properties.compute(
                 "group.id",
@@ -142,7 +142,7 @@ final class KafkaConnection implements KafkaCluster, AutoCloseable {
                 new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(TIMEOUT_MS));
     }
 
-    private Map<String, Object> createProperties(Map<String, Object> defaults) {
+    static Map<String, Object> createProperties(KafkaSettings settings, Map<String, Object> defaults) {
         Map<String, Object> properties = new HashMap<>(defaults);
         properties.putAll(Map.of("client.id", "edgetopk-ship", "enable.metrics.push", false, "metric.reporters", ""));
         // The default validator needs jose4j, with which only a broker verifies a token's signature.

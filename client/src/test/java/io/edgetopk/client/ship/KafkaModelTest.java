@@ -6,7 +6,7 @@ import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.api.SenderReport;
 import io.edgetopk.client.ship.KafkaTestLog.Entry;
 import io.edgetopk.client.ship.KafkaTestLog.State;
-import io.edgetopk.client.ship.KafkaTestSystem.Process;
+import io.edgetopk.client.ship.KafkaTestSystem.ShipperProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -281,7 +281,7 @@ class KafkaModelTest {
         }
     }
 
-    private void runShipper(Process process) throws IOException {
+    private void runShipper(ShipperProcess process) throws IOException {
         history.add("step " + system.processes.indexOf(process));
         int keyCount = system.site.getKeys().size();
         hasLostAck = false;
@@ -326,7 +326,7 @@ class KafkaModelTest {
             }
             kafka.timeMs += Shipper.REPORT_INTERVAL.toMillis();
             int reportCount = checkedReportCount;
-            for (Process process : List.copyOf(system.processes)) {
+            for (ShipperProcess process : List.copyOf(system.processes)) {
                 runShipper(process);
             }
             List<SenderReport> reports = system.site.getSenderReports();

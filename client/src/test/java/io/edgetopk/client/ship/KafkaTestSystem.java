@@ -18,14 +18,14 @@ import java.util.concurrent.TimeUnit;
 
 /** A site, a {@link KafkaTestCluster} and shippers, which one thread runs step by step on a simulated clock. */
 final class KafkaTestSystem implements AutoCloseable {
-    record Process(KafkaShipper shipper, KafkaTestConsumer consumer) {}
+    record ShipperProcess(KafkaShipper shipper, KafkaTestConsumer consumer) {}
 
     final FakeSite site = new FakeSite();
     final SiteClient client = new SiteClient(
             site.getUrl(), ClientOptions.builder().retryTimeout(Duration.ZERO).build());
     final KafkaTestCluster kafka;
     final List<String> notices = new ArrayList<>();
-    final List<Process> processes = new ArrayList<>();
+    final List<ShipperProcess> processes = new ArrayList<>();
     String formatQuery = "format=keys";
     boolean startsAtEnd;
     boolean allowsMismatches;
@@ -35,7 +35,7 @@ final class KafkaTestSystem implements AutoCloseable {
         kafka = new KafkaTestCluster(seed, partitionCount);
     }
 
-    Process startShipper() throws IOException {
+    ShipperProcess startShipper() throws IOException {
         var settings = new ShipSettings(
                 LogFormat.fromQuery(formatQuery),
                 Path.of(""),
@@ -50,12 +50,12 @@ final class KafkaTestSystem implements AutoCloseable {
                 new ShipStatistics(notices::add),
                 new KafkaRequests(new InlineExecutor()),
                 () -> TimeUnit.MILLISECONDS.toNanos(kafka.timeMs));
-        var process = new Process(shipper, kafka.members.get(kafka.members.size() - 1));
+        var process = new ShipperProcess(shipper, kafka.members.get(kafka.members.size() - 1));
         processes.add(process);
         return process;
     }
 
-    void killShipper(Process process) {
+    void killShipper(ShipperProcess process) {
         processes.remove(process);
         process.consumer().leaveGroup();
     }
@@ -72,7 +72,7 @@ final class KafkaTestSystem implements AutoCloseable {
         }
         for (int round = 0; round < roundCount; round++) {
             kafka.timeMs += Shipper.REPORT_INTERVAL.toMillis();
-            for (Process process : processes) {
+            for (ShipperProcess process : processes) {
                 process.shipper().shipRecords();
             }
         }
