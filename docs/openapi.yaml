@@ -203,6 +203,7 @@ paths:
                         lag_ms: {$ref: "#/components/schemas/Count", description: Since the log was shipped to its end.}
                         silent_ms: {$ref: "#/components/schemas/Count", description: Since the last report.}
         "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {description: The site has not opened its log yet., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   /v1/senders/{id}:
     put:
@@ -236,6 +237,7 @@ paths:
         "400": {$ref: "#/components/responses/BadRequest"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
+        "503": {description: The site cannot save a new sender or process now. A later report replaces this one., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
     delete:
       operationId: forgetSender
       tags: [site]
@@ -248,6 +250,7 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "403": {$ref: "#/components/responses/Forbidden"}
         "404": {description: No such log., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "503": {description: The site cannot save the removal now., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   /v1/logs:
     post:

@@ -3,6 +3,7 @@ package io.edgetopk.site;
 import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.site.ingest.BatchSink;
+import io.edgetopk.site.ingest.SenderMonitor;
 import io.edgetopk.site.storage.ActiveProjections;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,10 +46,15 @@ final class IngestQueue implements BatchSink {
     private volatile ActiveProjections projections = ActiveProjections.INITIAL;
     private volatile long watermark;
 
-    /** Has either a {@code batch} or a {@code mergeStep}. */
+    /** Appends a change that must be the only member of its group. */
+    private interface Change {
+        void appendTo(SiteStore store, LongSupplier eventTimeMs, Consumer<AppendResult> callback);
+    }
+
+    /** Has either a {@code batch} or a {@code change}. */
     private record Entry(
             @Nullable EventBatch batch,
-            @Nullable MergeStep mergeStep,
+            @Nullable Change change,
             long submittedNanos,
             CompletableFuture<AppendResult> result) {}
 
@@ -61,7 +68,17 @@ final class IngestQueue implements BatchSink {
     }
 
     CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
-        return submitEntry(new Entry(null, step, System.nanoTime(), new CompletableFuture<>()));
+        return submitChange(
+                (store, eventTimeMs, callback) -> store.appendMergeStep(step.extendDamage(eventTimeMs), callback));
+    }
+
+    /** The senders that {@code monitor} has when their turn comes are saved, so no earlier state can replace a later one. */
+    CompletableFuture<AppendResult> submitSenders(SenderMonitor monitor) {
+        return submitChange((store, eventTimeMs, callback) -> monitor.appendSenders(store, callback));
+    }
+
+    private CompletableFuture<AppendResult> submitChange(Change change) {
+        return submitEntry(new Entry(null, change, System.nanoTime(), new CompletableFuture<>()));
     }
 
     private CompletableFuture<AppendResult> submitEntry(Entry entry) {
@@ -134,7 +151,7 @@ final class IngestQueue implements BatchSink {
         while (eventCount < MAX_GROUP_EVENTS) {
             Entry entry = entries.peek();
             if (entry == null
-                    || (entry.mergeStep() != null && eventCount > 0)
+                    || (entry.change() != null && eventCount > 0)
                     || (!store.hasCapacity() && System.nanoTime() - entry.submittedNanos() < CAPACITY_TIMEOUT_NANOS)) {
                 break;
             }
@@ -145,9 +162,7 @@ final class IngestQueue implements BatchSink {
             appendedEntries.add(entry);
             EventBatch batch = entry.batch();
             if (batch == null) {
-                store.appendMergeStep(
-                        requireNonNull(entry.mergeStep()).extendDamage(eventTimeMs),
-                        result -> completeEntry(entry, result));
+                requireNonNull(entry.change()).appendTo(store, eventTimeMs, result -> completeEntry(entry, result));
                 return true;
             }
             eventCount += Math.max(1, batch.getEventCount());

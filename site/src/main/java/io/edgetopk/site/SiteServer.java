@@ -5,6 +5,7 @@ import io.edgetopk.files.VolatileRecord;
 import io.edgetopk.importer.OldSiteData;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.site.ingest.IngestApi;
+import io.edgetopk.site.ingest.SenderApi;
 import io.edgetopk.site.ingest.SenderMonitor;
 import io.edgetopk.site.local.LocalRankingApi;
 import io.edgetopk.site.local.LocalRankings;
@@ -57,7 +58,7 @@ public final class SiteServer {
     private final SiteServerSettings settings;
     private final String siteId;
     private final MirrorApi mirrorApi;
-    private final SenderMonitor senderMonitor;
+    private final SenderMonitor senderMonitor = new SenderMonitor(SiteWriter::getNowMs);
     private final LocalRankings localRankings;
     private final Metrics metrics = new Metrics();
     private final LinkCounters wan = new LinkCounters();
@@ -72,7 +73,6 @@ public final class SiteServer {
         this.settings = settings;
         this.siteId = settings.protocol().siteId();
         mirrorApi = new MirrorApi(formatMirrorAddresses(), wakeup);
-        senderMonitor = new SenderMonitor(settings.dataDirectory().resolve("senders"), SiteWriter::getNowMs);
         localRankings =
                 new LocalRankings(siteId, senderMonitor::getLaggingCount, SiteWriter::getNowMs, wakeup::sendSignal);
     }
@@ -148,7 +148,8 @@ public final class SiteServer {
         new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, SiteWriter::getNowMs, metrics).register(router);
         new LocalRankingApi(localRankings).register(router);
         mirrorApi.register(router, metrics);
-        senderMonitor.register(router, metrics);
+        new SenderApi(senderMonitor, this::getMonitor, () -> queue.submitSenders(senderMonitor))
+                .register(router, metrics);
         MergeApi.register(router, queue, mergeRequests, settings.protocol().labels());
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
@@ -210,8 +211,10 @@ public final class SiteServer {
         return settings.mirrors().stream().map(Addresses::format).toList();
     }
 
-    private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links) throws InterruptedException {
+    private void runWriter(SiteStore store, Committer committer, CoordinatorLinks links)
+            throws IOException, InterruptedException {
         LOG.info("Opened {} at watermark={}", settings.dataDirectory(), store.getWatermark());
+        var senderSaver = new SenderSaver(senderMonitor, queue, store, settings.dataDirectory());
         var protocol = new SiteProtocol(settings.protocol(), store, System::currentTimeMillis, SiteWriter.getNowMs());
         protocol.getInputProgress().setSenders(senderMonitor::getProgress);
         var journals = new JournalFiles(settings.dataDirectory());
@@ -224,7 +227,7 @@ public final class SiteServer {
         links.serveBackups(
                 new BackupService(settings.dataDirectory(), settings.protocol().linkBytesPerSecond(), store, driver));
         var expiry = new WindowExpiry(store, driver::usesCuts);
-        var writer = new SiteWriter(store, committer, queue, driver, expiry, localRankings, wakeup);
+        var writer = new SiteWriter(store, committer, queue, driver, expiry, senderSaver, localRankings, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);
         monitor = started;

@@ -19,6 +19,7 @@ final class SiteWriter {
     private final IngestQueue queue;
     private final SiteProtocolDriver driver;
     private final WindowExpiry expiry;
+    private final SenderSaver senderSaver;
     private final LocalRankings localRankings;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
@@ -33,9 +34,11 @@ final class SiteWriter {
             IngestQueue queue,
             SiteProtocolDriver driver,
             WindowExpiry expiry,
+            SenderSaver senderSaver,
             LocalRankings localRankings,
             WakeupSignal wakeup) {
         this.expiry = expiry;
+        this.senderSaver = senderSaver;
         this.localRankings = localRankings;
         driver.setBuildListener(localRankings::handleBuilt);
         this.store = store;
@@ -120,6 +123,7 @@ final class SiteWriter {
         store.maintain();
         if (getNowMs() >= nextRetentionMs) { // A store without capacity is maintained far more often.
             store.maintainRetainedRecords(driver.peekEventTimeMs());
+            senderSaver.saveChanges();
             nextRetentionMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
         }
         statistics = store.getStatistics();

@@ -127,6 +127,22 @@ class SiteServerTest extends SiteFixture {
     }
 
     @Test
+    void importsTheSenderFilesOfRelease5Once() throws Exception {
+        startReadySite();
+        stopSite();
+        Path senders = Files.createDirectory(directory.resolve("data/senders"));
+        Files.writeString(senders.resolve("a"), "{\"name\":\"edge1:/a\",\"process\":\"p1\",\"lag_ms\":0}");
+        Files.writeString(senders.resolve("emptied"), "");
+
+        startReadySite();
+        await().atMost(TIMEOUT).until(() -> Files.notExists(senders));
+        stopSite();
+        startReadySite();
+
+        assertThat(getText("/v1/senders")).contains("\"lagging_senders\":2", "edge1:/a", "emptied");
+    }
+
+    @Test
     void refusesBatchForAnotherLog() throws Exception {
         startReadySite();
         Reply refused = postEvents("", "a", "Log-Id", "0");

@@ -27,6 +27,17 @@ final class FaultFocus {
     @Option(names = "--queries", description = "Skips the seeds in which no records are retained and queried.")
     private boolean requiresQueries;
 
+    @Option(
+            names = "--stop-senders",
+            description = "Keeps each producer away for up to 8 s after its site has started.")
+    private boolean stopsSenders;
+
+    void prepareRun(SimulationContext context, long seed) {
+        for (int index = 0; stopsSenders && index < context.sites.size(); index++) {
+            context.sites.get(index).sender.enableStops(seed + index);
+        }
+    }
+
     boolean acceptsRun(SimulationContext context) {
         long matchingSiteCount = context.sites.stream()
                 .filter(site -> mirrorCount < 0 || site.getServers().size() == mirrorCount + 1)
@@ -38,6 +49,9 @@ final class FaultFocus {
 
     /** Returns the arguments that a replay needs, each after a space. */
     String formatReplayArguments() {
-        return kinds.isEmpty() ? "" : kinds.stream().map(Enum::name).collect(Collectors.joining(",", " --faults ", ""));
+        return (stopsSenders ? " --stop-senders" : "")
+                + (kinds.isEmpty()
+                        ? ""
+                        : kinds.stream().map(Enum::name).collect(Collectors.joining(",", " --faults ", "")));
     }
 }

@@ -6,7 +6,6 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawChance;
 import static io.edgetopk.simulator.faults.RandomChoices.drawLogUniform;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.site.SenderProgress;
 import io.edgetopk.simulator.check.Event;
 import io.edgetopk.simulator.check.ExpectedLog;
 import io.edgetopk.simulator.cluster.SiteNode;
@@ -36,6 +35,7 @@ abstract class SimulatedSite extends StorageServer {
 
     final ExpectedLog expectedLog;
     final SimulatedProducer producer;
+    final SimulatedSender sender;
     private final SiteNode node;
     private final SimulationContext context;
     private final int index;
@@ -58,6 +58,7 @@ abstract class SimulatedSite extends StorageServer {
         index = context.sites.size();
         expectedLog = new ExpectedLog(node.getId());
         producer = new SimulatedProducer(expectedLog, context.streams.getKeys());
+        sender = new SimulatedSender(producer, context.scheduler);
         maxBatchIntervalUs = drawLogUniform(random, 200, 3_000) * MILLISECOND_US;
         maxBatchSize = drawChance(random, 0.05) ? 0 : drawLogUniform(random, 1, 300);
         regionRandom = new SplittableRandom(maxBatchIntervalUs + index);
@@ -142,7 +143,8 @@ abstract class SimulatedSite extends StorageServer {
                 store,
                 cut -> expectedLog.recordCut(cut.getWatermark()),
                 correction -> context.clocks.recordAgreement(getId(), correction.latestTimeMs())));
-        node.setSenders(this::getSenderProgress);
+        sender.handleSiteStarted(store);
+        node.setSenders(sender::getProgress);
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, () -> {
             store.maintain();
@@ -155,8 +157,15 @@ abstract class SimulatedSite extends StorageServer {
                 random.nextLong(isMerging() || store.isBackfilling() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs),
                 () -> {
                     producer.abandonMistimedBatches(store.getWatermark());
-                    boolean acceptsEvents =
-                            node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
+                    boolean acceptsEvents = node.getIngestRefusal().isEmpty()
+                            && committer.canAppend()
+                            && store.hasCapacity()
+                            && !sender.isStopped();
+                    if (acceptsEvents
+                            && sender.appendIfUnsaved(store, () -> scheduleCommit(process, store, committer))) {
+                        committer.commitGroup();
+                        return;
+                    }
                     knowsTrueTime |=
                             acceptsEvents && node.hasLeader() && context.clocks.areRightSince(getId(), servingSinceUs);
                     boolean yieldsToBackfill = store.isBackfilling() && drawChance(random, BACKFILL_TURN_RATE);
@@ -183,16 +192,6 @@ abstract class SimulatedSite extends StorageServer {
                         scheduleCommit(process, store, committer);
                     }
                 });
-    }
-
-    /** The producer's lag is the age of its oldest batch that has no acknowledgement. */
-    private SenderProgress getSenderProgress() {
-        long nowMs = Clock.toTrueEpochMs(context.scheduler.getNowUs());
-        long lagMs = producer.getPendingRequests().stream()
-                .filter(request -> !request.hasWrongTime())
-                .mapToLong(request -> nowMs - request.timeMs())
-                .reduce(0, Math::max);
-        return new SenderProgress(0, lagMs, lagMs);
     }
 
     private long readBatchTimeMs() {

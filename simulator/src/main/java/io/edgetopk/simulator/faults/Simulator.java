@@ -91,6 +91,7 @@ public final class Simulator implements Callable<Integer> {
             if (!focus.acceptsRun(context)) {
                 return;
             }
+            focus.prepareRun(context, seed);
             Simulation.Summary summary = new Simulation(context, focus.kinds).run();
             passCount.increment();
             faultCount.add(summary.faultCount());

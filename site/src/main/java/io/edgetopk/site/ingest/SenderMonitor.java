@@ -1,34 +1,28 @@
 package io.edgetopk.site.ingest;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.edgetopk.client.api.Json;
 import io.edgetopk.client.api.SenderReport;
-import io.edgetopk.files.Directories;
 import io.edgetopk.protocol.site.SenderProgress;
-import io.edgetopk.transport.Metrics;
-import io.edgetopk.transport.http.AccessScope;
-import io.edgetopk.transport.http.HttpException;
-import io.edgetopk.transport.http.Request;
-import io.edgetopk.transport.http.Response;
-import io.edgetopk.transport.http.Router;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.SenderIdentity;
+import io.edgetopk.site.storage.SiteStore;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Knows which followed logs are shipped late or not at all, and serves {@code /v1/senders}. Each log has a file in
- * {@code directory}, so that a shipper that stopped before the site's restart is still missed. Thread-safe.
+ * Knows which followed logs are shipped late or not at all. The site's log has their identities, so that a shipper that stopped before a
+ * restart or a rebuild is still missed. Thread-safe.
  */
 public final class SenderMonitor {
-    private static final Logger LOG = LoggerFactory.getLogger(SenderMonitor.class);
+    static final int MAX_SENDERS = 10_000;
+
     private static final long MAX_LAG_MS = 10_000;
 
     /** A server that is removed without notice is forgotten after this time. */
@@ -37,15 +31,15 @@ public final class SenderMonitor {
     /** A sender that is silent for longer keeps no period open, so that a removed server does not delay those of a whole day. */
     private static final long MAX_AWAITED_SILENCE_MS = TimeUnit.MINUTES.toMillis(15);
 
-    private static final int MAX_SENDERS = 10_000;
-    private static final int MAX_REPORT_BYTES = 8192;
-    private static final Pattern ID = Pattern.compile("[A-Za-z0-9_-]{1,128}");
+    /** One sender, as {@code GET /v1/senders} lists it. */
+    record Status(SenderIdentity identity, boolean isLagging, long lagMs, long silentMs) {}
 
     /** Every line that was written before {@code completeAtMs} has been shipped. It is only an upper bound unless {@code isLagKnown},
-     * and leaves out the files that the sender holds back if {@code isIncomplete}. */
+     * and leaves out the files that the sender holds back if {@code isIncomplete}. {@code changeNumber} is that of the
+     * change that added {@code identity}. */
     private record Sender(
-            String name,
-            String process,
+            SenderIdentity identity,
+            long changeNumber,
             long registeredAtMs,
             long reportedAtMs,
             long completeAtMs,
@@ -64,41 +58,40 @@ public final class SenderMonitor {
         }
     }
 
-    private final Path directory;
     private final LongSupplier monotonicClockMs;
     private final Map<String, Sender> sendersById = new ConcurrentSkipListMap<>();
 
-    public SenderMonitor(Path directory, LongSupplier monotonicClockMs) {
-        this.directory = directory;
+    /** Counts the changes of the identities. Each change holds this object's lock. */
+    private final AtomicLong changeCount = new AtomicLong();
+
+    private volatile long savedChangeCount;
+
+    public SenderMonitor(LongSupplier monotonicClockMs) {
         this.monotonicClockMs = monotonicClockMs;
     }
 
-    /** Reads the senders of earlier runs, which lag until they report. Then adds the routes. */
-    public void register(Router router, Metrics metrics) throws IOException {
-        long nowMs = monotonicClockMs.getAsLong();
-        try (Stream<Path> files = Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
-            for (Path file : files.toList()) {
-                String id = file.getFileName().toString();
-                SenderReport report = readReport(file, id);
-                sendersById.put(
-                        id,
-                        new Sender(
-                                report.name(),
-                                report.process(),
-                                Long.MIN_VALUE,
-                                nowMs,
-                                nowMs - MAX_LAG_MS - 1,
-                                false,
-                                false));
+    /** Adds the senders of earlier runs, which lag until they report. The log has only those of {@code saved}. */
+    public synchronized void restoreSenders(Collection<SenderIdentity> saved, Collection<SenderIdentity> imported) {
+        saved.forEach(identity -> restoreSender(identity, 0));
+        imported.forEach(identity -> restoreSender(identity, changeCount.incrementAndGet()));
+    }
+
+    /** Returns true until the log has every change. */
+    public boolean hasUnsavedChanges() {
+        return changeCount.get() > savedChangeCount;
+    }
+
+    /** Appends the present senders to {@code store}, as a group of their own. Writer thread only. */
+    public synchronized void appendSenders(SiteStore store, Consumer<AppendResult> callback) {
+        long appendedCount = changeCount.get();
+        Set<SenderIdentity> identities = new LinkedHashSet<>();
+        sendersById.values().forEach(sender -> identities.add(sender.identity()));
+        store.appendReportingSenders(identities, result -> {
+            if (result instanceof AppendResult.Saved) {
+                savedChangeCount = appendedCount;
             }
-        }
-        router.addRoute("GET", "/v1/senders", AccessScope.ANY, request -> Response.ofJson(200, this::writeSenders))
-                .addRoute("PUT", "/v1/senders/{id}", AccessScope.INGEST, this::handleReport)
-                .addRoute("DELETE", "/v1/senders/{id}", AccessScope.INGEST, this::handleDeletion);
-        metrics.addGauge(
-                "edgetopk_site_lagging_senders",
-                "Shippers that have stopped, or are over 10 s behind a followed log.",
-                this::getLaggingCount);
+            callback.accept(result);
+        });
     }
 
     /** Returns the number of processes that have stopped, or are behind on one of their logs. It also deletes the expired senders. */
@@ -106,12 +99,12 @@ public final class SenderMonitor {
         long nowMs = monotonicClockMs.getAsLong();
         sendersById.forEach((id, sender) -> {
             if (sender.isExpired(nowMs)) {
-                removeSender(id);
+                removeIfUnchanged(id, sender);
             }
         });
         return (int) sendersById.values().stream()
                 .filter(sender -> sender.isLagging(nowMs))
-                .map(Sender::process)
+                .map(sender -> sender.identity().process())
                 .distinct()
                 .count();
     }
@@ -131,24 +124,23 @@ public final class SenderMonitor {
         return new SenderProgress(laggingCount, awaitedLagMs, maxLagMs);
     }
 
-    private synchronized Response handleReport(Request request) {
-        String id = request.getPathParameter("id");
-        SenderReport report = parseReport(id, request);
+    /** Returns false, and records nothing, for a new sender beyond {@link #MAX_SENDERS}. */
+    public synchronized boolean tryRecordReport(String id, SenderReport report) {
         long nowMs = monotonicClockMs.getAsLong();
         Sender previous = sendersById.get(id);
         if (previous == null && sendersById.size() >= MAX_SENDERS) {
-            throw new HttpException(409, "too_many_senders", "the site knows " + MAX_SENDERS + " followed logs");
+            return false;
         }
-        if (previous == null || !previous.process().equals(report.process())) {
-            saveReport(id, report);
-        }
+        var identity = new SenderIdentity(id, report.name(), report.process());
         long completeAtMs = previous == null ? nowMs : previous.completeAtMs();
         Long lagMs = report.lagMs();
         long measuredAtMs = report.clockMs() == null ? nowMs : Math.min(nowMs, report.clockMs());
         long registeredAtMs = previous == null ? nowMs : previous.registeredAtMs();
         var sender = new Sender(
-                report.name(),
-                report.process(),
+                identity,
+                previous != null && previous.identity().equals(identity)
+                        ? previous.changeNumber()
+                        : changeCount.incrementAndGet(),
                 registeredAtMs,
                 nowMs,
                 lagMs == null ? completeAtMs : measuredAtMs - Math.min(lagMs, SenderProgress.UNKNOWN_LAG_MS),
@@ -158,7 +150,37 @@ public final class SenderMonitor {
         if (registeredAtMs >= nowMs - MAX_LAG_MS) {
             removePredecessors(id, sender);
         }
-        return Response.ofJson(200, new byte[] {'{', '}'});
+        return true;
+    }
+
+    /** Returns false while the log lacks the sender's latest identity. */
+    boolean isSaved(String id) {
+        Sender sender = sendersById.get(id);
+        return sender == null || sender.changeNumber() <= savedChangeCount;
+    }
+
+    /** Returns false if there is no such sender. */
+    synchronized boolean removeSender(String id) {
+        Sender sender = sendersById.get(id);
+        return sender != null && removeIfUnchanged(id, sender);
+    }
+
+    List<Status> listSenders() {
+        long nowMs = monotonicClockMs.getAsLong();
+        return sendersById.values().stream()
+                .map(sender -> new Status(
+                        sender.identity(),
+                        sender.isLagging(nowMs),
+                        nowMs - sender.completeAtMs(),
+                        nowMs - sender.reportedAtMs()))
+                .toList();
+    }
+
+    private void restoreSender(SenderIdentity identity, long changeNumber) {
+        long nowMs = monotonicClockMs.getAsLong();
+        sendersById.putIfAbsent(
+                identity.id(),
+                new Sender(identity, changeNumber, Long.MIN_VALUE, nowMs, nowMs - MAX_LAG_MS - 1, false, false));
     }
 
     /** A shipper that has lost its state directory returns under a new id, before or after its old one falls silent. */
@@ -166,89 +188,17 @@ public final class SenderMonitor {
         sendersById.forEach((id, sender) -> {
             boolean isSucceeded = sender.reportedAtMs() <= successor.registeredAtMs()
                     && successor.reportedAtMs() - sender.reportedAtMs() > MAX_LAG_MS / 2;
-            if (isSucceeded && !id.equals(newId) && sender.name().equals(successor.name())) {
+            if (isSucceeded
+                    && !id.equals(newId)
+                    && sender.identity().name().equals(successor.identity().name())) {
                 removeSender(id);
             }
         });
     }
 
-    private synchronized Response handleDeletion(Request request) {
-        String id = request.getPathParameter("id");
-        if (!sendersById.containsKey(id)) {
-            throw new HttpException(404, "not_found", "the site knows no sender with id=" + id);
-        }
-        removeSender(id);
-        return Response.ofJson(200, new byte[] {'{', '}'});
-    }
-
-    private void writeSenders(JsonGenerator json) throws IOException {
-        long nowMs = monotonicClockMs.getAsLong();
-        json.writeStartObject();
-        json.writeNumberField("lagging_senders", getLaggingCount());
-        json.writeArrayFieldStart("senders");
-        for (Map.Entry<String, Sender> entry : sendersById.entrySet()) {
-            Sender sender = entry.getValue();
-
-            json.writeStartObject();
-            json.writeStringField("id", entry.getKey());
-            json.writeStringField("name", sender.name());
-            json.writeBooleanField("lagging", sender.isLagging(nowMs));
-            json.writeNumberField("lag_ms", nowMs - sender.completeAtMs());
-            json.writeNumberField("silent_ms", nowMs - sender.reportedAtMs());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-        json.writeEndObject();
-    }
-
-    private static SenderReport parseReport(String id, Request request) {
-        try {
-            SenderReport report = request.getBody().remaining() > MAX_REPORT_BYTES
-                    ? null
-                    : Json.MAPPER.readValue(request.copyBody(), SenderReport.class);
-            if (ID.matcher(id).matches() && report != null && isValid(report)) {
-                return report;
-            }
-        } catch (IOException e) {
-            LOG.debug("Invalid report of sender {}: {}", id, e.toString());
-        }
-        throw new HttpException(
-                400,
-                "invalid_body",
-                "id must match " + ID + ", and the body must be a JSON object of at most " + MAX_REPORT_BYTES
-                        + " bytes with name, process and optionally lag_ms and clock_ms, which are not negative");
-    }
-
-    private static boolean isValid(SenderReport report) {
-        return report.name() != null
-                && report.process() != null
-                && (report.lagMs() == null || report.lagMs() >= 0)
-                && (report.clockMs() == null || report.clockMs() >= 0);
-    }
-
-    /** The files are not synced. One that a power loss has emptied still stands for a sender. */
-    private static SenderReport readReport(Path file, String id) {
-        try {
-            return Json.MAPPER.readValue(file.toFile(), SenderReport.class);
-        } catch (IOException e) {
-            return new SenderReport(id, id, null);
-        }
-    }
-
-    private void saveReport(String id, SenderReport report) {
-        try {
-            Files.write(Directories.createIfAbsent(directory).resolve(id), Json.toBytes(report));
-        } catch (IOException e) {
-            LOG.warn("Cannot save sender {}, so a restart of the site may forget it: {}", id, e.toString());
-        }
-    }
-
-    private void removeSender(String id) {
-        sendersById.remove(id);
-        try {
-            Files.deleteIfExists(directory.resolve(id));
-        } catch (IOException e) {
-            LOG.warn("Cannot delete sender {}, so it returns with a restart of the site: {}", id, e.toString());
-        }
+    private synchronized boolean removeIfUnchanged(String id, Sender sender) {
+        boolean isRemoved = sendersById.remove(id, sender);
+        changeCount.addAndGet(isRemoved ? 1 : 0);
+        return isRemoved;
     }
 }

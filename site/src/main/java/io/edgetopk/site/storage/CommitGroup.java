@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,18 @@ final class CommitGroup implements SenderStates {
         LogRecords.writeBackfillStep(
                 records, ranking.getNumber(), step.getFirst(), state.widenPriorTime(step.getPriorTimeMs()));
         encoder.writeCounts(ranking, step.getCounts(), step.getEventCounts());
+        addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
+    }
+
+    /** Makes {@code senders} the log's reporting senders. The change must be alone in its group. */
+    void addReportingSenders(Set<SenderIdentity> senders, Consumer<AppendResult> callback) {
+        Set<SenderIdentity> saved = state.getReportingSenders();
+        saved.stream()
+                .filter(sender -> !senders.contains(sender))
+                .forEach(sender -> LogRecords.writeSenderRemoval(records, sender));
+        senders.stream()
+                .filter(sender -> !saved.contains(sender))
+                .forEach(sender -> LogRecords.writeSenderAddition(records, sender));
         addResult(new AppendResult.Saved(getEndWatermark() + 1, getEndWatermark(), false, 0, 0), callback);
     }
 

@@ -14,9 +14,11 @@ import io.edgetopk.site.storage.retained.RetainedRecords;
 import io.edgetopk.site.storage.run.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -125,6 +127,20 @@ final class DurableSiteStore implements SiteStore {
         checkNoUnwrittenBatch();
         if (!refuseIfUnavailable(callback)) {
             group.addMergeStep(step, callback);
+        }
+    }
+
+    @Override
+    public Set<SenderIdentity> getReportingSenders() {
+        return Collections.unmodifiableSet(state.getReportingSenders());
+    }
+
+    @Override
+    public void appendReportingSenders(Set<SenderIdentity> senders, Consumer<AppendResult> callback) {
+        checkPhase(Phase.APPENDING);
+        checkNoUnwrittenBatch();
+        if (!refuseIfUnavailable(callback)) {
+            group.addReportingSenders(senders, callback);
         }
     }
 

@@ -69,6 +69,8 @@ final class LogRecords {
     private static final int BACKFILL_STEP = 27;
     private static final int MISTIMED_POSITIONS = 28;
     private static final int STREAM_STATE = 32;
+    private static final int SENDER_ADDITION = 40;
+    private static final int SENDER_REMOVAL = 41;
 
     /** Only releases before 0.5.0 write it. Each block has the version too. */
     private static final int FORMAT_VERSION = 8;
@@ -159,6 +161,16 @@ final class LogRecords {
         output.writeVarint(STREAM_STATE);
         output.writeByteArray(stream.toBytes());
         output.writeVarintArray(values);
+    }
+
+    static void writeSenderAddition(ByteWriter output, SenderIdentity sender) {
+        output.writeVarint(SENDER_ADDITION);
+        sender.writeTo(output);
+    }
+
+    static void writeSenderRemoval(ByteWriter output, SenderIdentity sender) {
+        output.writeVarint(SENDER_REMOVAL);
+        sender.writeTo(output);
     }
 
     static void writeIncarnation(ByteWriter output, History.Incarnation incarnation) {
@@ -285,6 +297,8 @@ final class LogRecords {
                 case STREAM_STATE -> state.getSenders().putState(readSender(input), input.readVarintArray());
                 case FORMAT_VERSION -> input.readVarint();
                 case INCARNATION -> state.getHistory().addIncarnation(History.Incarnation.readFrom(input));
+                case SENDER_ADDITION -> state.getReportingSenders().add(SenderIdentity.readFrom(input));
+                case SENDER_REMOVAL -> state.getReportingSenders().remove(SenderIdentity.readFrom(input));
                 case REGISTRATION -> applyRegistration(input);
                 case WINDOW_START -> readRanking(input).expirePanes(input.readVarint());
                 case RANKING_STOP ->

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -74,6 +75,12 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      * duplicate means that an earlier attempt has merged the log.
      */
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
+
+    /** Returns the senders that report their lag. */
+    Set<SenderIdentity> getReportingSenders();
+
+    /** Like {@link #append} for a replacement of {@link #getReportingSenders}, which must be the only member of its group. */
+    void appendReportingSenders(Set<SenderIdentity> senders, Consumer<AppendResult> callback);
 
     /**
      * Appends the next step of a backfill as a group of its own, if one has been read and the store has memory to spare. Returns true if

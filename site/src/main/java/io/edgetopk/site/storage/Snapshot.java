@@ -15,6 +15,7 @@ import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.run.RunWriter;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 
@@ -31,6 +32,7 @@ final class Snapshot {
     private final long watermark;
     private final ByteWriter history = new ByteWriter();
     private final SenderTable.Partition senders;
+    private final List<SenderIdentity> reportingSenders;
     private final String senderRunName;
     private final long senderSpillCount;
     private final CountSnapshot counts;
@@ -49,6 +51,8 @@ final class Snapshot {
         state.getMerges().writeTo(history);
         state.getBatchTimes().writeTo(history);
         state.writeBackfillState(history);
+        reportingSenders = List.copyOf(state.getReportingSenders());
+        history.writeVarint(reportingSenders.size());
         maxEventTimeMs =
                 state.getMaxEventTimeMs() > state.getBatchTimes().getMaxTimeMs() ? state.getMaxEventTimeMs() : 0;
         RunSet senderRuns = state.getSenders().getRuns();
@@ -111,6 +115,10 @@ final class Snapshot {
         try (var writer = new BlockFileWriter(directory, getFileName(position))) {
             ByteWriter output = writer.getOutput();
             writeHeader(output);
+            for (SenderIdentity sender : reportingSenders) {
+                writer.endBlockIfFull();
+                sender.writeTo(output);
+            }
             for (Map.Entry<Sender, long[]> entry : senders.retained().entrySet()) {
                 writer.endBlockIfFull();
                 output.writeByteArray(entry.getKey().toBytes());
@@ -158,6 +166,9 @@ final class Snapshot {
         }
         if (reader.getFormatVersion() >= 4) {
             state.readBackfillState(header);
+        }
+        for (int count = reader.getFormatVersion() >= 5 ? header.readVarintAsInt() : 0; count > 0; count--) {
+            state.getReportingSenders().add(SenderIdentity.readFrom(reader.getInput()));
         }
         for (int i = 0; i < senderCount; i++) {
             ByteReader input = reader.getInput();

@@ -16,6 +16,8 @@ import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** The state that a snapshot and the log after it determine. {@link LogRecords} changes it. */
 final class StoreState implements Closeable {
@@ -27,6 +29,7 @@ final class StoreState implements Closeable {
     private final MergeState merges = new MergeState();
     private final Counts counts;
     private final SenderTable senders;
+    private final Set<SenderIdentity> reportingSenders = new LinkedHashSet<>();
     private long watermark;
     private BatchTimes batchTimes = BatchTimes.NONE;
     private long maxEventTimeMs;
@@ -104,6 +107,11 @@ final class StoreState implements Closeable {
 
     SenderTable getSenders() {
         return senders;
+    }
+
+    /** Returns the senders that report their lag, as a mutable set. */
+    Set<SenderIdentity> getReportingSenders() {
+        return reportingSenders;
     }
 
     BatchTimes getBatchTimes() {

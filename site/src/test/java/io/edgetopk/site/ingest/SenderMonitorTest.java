@@ -3,6 +3,11 @@ package io.edgetopk.site.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.protocol.site.SenderProgress;
+import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.storage.AppendResult;
+import io.edgetopk.site.storage.SiteStore;
+import io.edgetopk.site.storage.StoreFixture;
+import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.transport.Addresses;
 import io.edgetopk.transport.EventLoops;
 import io.edgetopk.transport.Metrics;
@@ -14,14 +19,14 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class SenderMonitorTest {
     private final EventLoops loops = new EventLoops("test", 1);
@@ -30,15 +35,17 @@ class SenderMonitorTest {
     private SenderMonitor monitor;
     private String url;
 
-    @TempDir
-    private Path directory;
+    private final MemoryDisk disk = new MemoryDisk();
+    private SiteStore store;
 
     @BeforeEach
     void startMonitor() throws IOException {
-        monitor = new SenderMonitor(directory, nowMs::get);
+        store = SiteStore.open(disk, StoreSettings.forMemoryLimit(64 << 20), Runnable::run, new SplittableRandom());
+        monitor = new SenderMonitor(nowMs::get);
+        monitor.restoreSenders(store.getReportingSenders(), List.of());
         var router = new Router();
         var metrics = new Metrics();
-        monitor.register(router, metrics);
+        new SenderApi(monitor, () -> {}, this::commitSenders).register(router, metrics);
         var listener =
                 HttpServer.start(loops, HttpSettings.createPlain(Addresses.parse("127.0.0.1:0")), router, metrics);
         url = "http://" + Addresses.format(listener.getAddress()) + "/v1/senders";
@@ -80,7 +87,6 @@ class SenderMonitorTest {
     void stoppedShipperIsMissedAfterARestartUntilItIsDeletedOrExpires() throws Exception {
         reportLag("a", "edge1:/a", "p1", 0L);
         reportLag("b", "edge2:/a", "p2", 0L);
-        Files.write(directory.resolve("b"), new byte[0]);
         startMonitor();
         assertThat(monitor.getLaggingCount()).isEqualTo(2);
         nowMs.addAndGet(11_000);
@@ -90,7 +96,9 @@ class SenderMonitorTest {
         assertThat(monitor.getLaggingCount()).isEqualTo(1);
         nowMs.addAndGet(Duration.ofDays(1).toMillis());
         assertThat(monitor.getLaggingCount()).isZero();
-        assertThat(directory).isEmptyDirectory();
+        assertThat(monitor.hasUnsavedChanges()).isTrue();
+        commitSenders().join();
+        assertThat(store.getReportingSenders()).isEmpty();
     }
 
     @Test
@@ -151,7 +159,32 @@ class SenderMonitorTest {
         for (String body : new String[] {"", "null", "{}", "{\"name\":\"n\",\"process\":\"p\",\"lag_ms\":-1}"}) {
             assertThat(send("PUT", "/a", body).statusCode()).as(body).isEqualTo(400);
         }
-        assertThat(directory).isEmptyDirectory();
+        assertThat(store.getReportingSenders()).isEmpty();
+    }
+
+    @Test
+    void reportIsRefusedUntilTheLogHasItsSender() throws Exception {
+        reportLag("a", "edge1:/a", "p1", 0L);
+        StoreFixture.fillDisk(disk, store);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(send("PUT", "/b", "{\"name\":\"n\",\"process\":\"p2\"}").statusCode())
+                    .isEqualTo(503);
+        }
+        reportLag("a", "edge1:/a", "p1", 0L);
+
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        store.maintain();
+        reportLag("b", "n", "p2", 0L);
+        startMonitor();
+
+        assertThat(monitor.getLaggingCount()).isEqualTo(2);
+    }
+
+    private CompletableFuture<AppendResult> commitSenders() {
+        var result = new CompletableFuture<AppendResult>();
+        monitor.appendSenders(store, result::complete);
+        store.commit();
+        return result;
     }
 
     private void reportLag(String id, String name, String process, Long lagMs) throws Exception {

@@ -231,7 +231,7 @@ final class MirrorProtocolTest {
         first.protocol.handleConnected(toSite, "s1");
         first.protocol.handleMessage(toSite, hello);
 
-        assertThat(toSite.closeReason).contains("version=5", "version=4");
+        assertThat(toSite.closeReason).contains("version=6", "version=5");
     }
 
     @Test

@@ -34,8 +34,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Pins the formats on disk. Release 0.1.0 wrote {@code format-1}, 0.2.0 {@code format-2}, and 0.3.0 and 0.4.0
- * {@code format-3}. If {@link #version4IsUnchanged} fails after a release, raise the format version, and keep {@code format-4} as it is.
+ * Pins the formats on disk. Release 0.1.0 wrote {@code format-1}, 0.2.0 {@code format-2}, 0.3.0 and 0.4.0
+ * {@code format-3}, and 0.5.0 {@code format-4}. If {@link #version5IsUnchanged} fails after a release, raise the format version, and keep
+ * {@code format-5} as it is.
  */
 final class FormatTest {
     private static final String RUN_NAME = "run-0000000000000000-0000000000000001";
@@ -104,14 +105,14 @@ final class FormatTest {
 
     /** {@code -Dstorage.goldenDirectory=PATH} writes the files there. */
     @Test
-    void version4IsUnchanged() throws Exception {
+    void version5IsUnchanged() throws Exception {
         MemoryDisk actual = writeDirectory().disk;
         String goldenDirectory = System.getProperty("storage.goldenDirectory");
         for (String name : goldenDirectory == null ? List.<String>of() : actual.listFiles()) {
             Files.write(Path.of(goldenDirectory, name), StoreFixture.readFile(actual, name));
         }
 
-        MemoryDisk expected = loadDirectory("format-4");
+        MemoryDisk expected = loadDirectory("format-5");
         assertThat(actual.listFiles()).isEqualTo(expected.listFiles());
         for (String name : expected.listFiles()) {
             assertThat(StoreFixture.readFile(actual, name)).as(name).isEqualTo(StoreFixture.readFile(expected, name));
@@ -119,7 +120,7 @@ final class FormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3", "format-4"})
+    @ValueSource(strings = {"format-2", "format-3", "format-4", "format-5"})
     void directoryOpensWhole(String resourceName) throws Exception {
         SiteStore expected = writeDirectory().store;
         var fixture = new StoreFixture(SETTINGS);
@@ -201,6 +202,9 @@ final class FormatTest {
             }
             if (batchIndex == 9) {
                 mergeLog(fixture);
+            }
+            if (batchIndex % 7 == 0) {
+                fixture.commitSenders(new SenderIdentity("id", "edge1:/a", "p" + batchIndex));
             }
             if (batchIndex < 13) {
                 fixture.finishTasks();

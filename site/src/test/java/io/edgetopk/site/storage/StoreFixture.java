@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -77,6 +78,15 @@ public final class StoreFixture {
                     return Base64.getEncoder().encodeToString(bytes);
                 })
                 .toList();
+    }
+
+    /** Leaves no space on {@code disk}, and none in the log's last segment. */
+    public static void fillDisk(MemoryDisk disk, SiteStore store) {
+        disk.setCapacityBytes(0);
+        while (store.getWriteRefusal().isEmpty()) {
+            store.append(createBatch(List.of("filler")), result -> {});
+            store.commit();
+        }
     }
 
     static void assertRefused(AppendResult result, AppendResult.Reason expected) {
@@ -154,6 +164,13 @@ public final class StoreFixture {
     AppendResult commitMergeStep(MergeStep step) {
         List<AppendResult> results = new ArrayList<>();
         store.appendMergeStep(step, results::add);
+        store.commit();
+        return results.get(0);
+    }
+
+    AppendResult commitSenders(SenderIdentity... senders) {
+        List<AppendResult> results = new ArrayList<>();
+        store.appendReportingSenders(new LinkedHashSet<>(List.of(senders)), results::add);
         store.commit();
         return results.get(0);
     }

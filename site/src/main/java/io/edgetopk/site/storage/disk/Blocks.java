@@ -19,7 +19,7 @@ public final class Blocks {
     /** The format of release 0.1.0. Every version is read, and only {@link #FORMAT_VERSION} is written. */
     public static final int FIRST_FORMAT_VERSION = 1;
 
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** The checksum covers the block from here on. */
     static final int VERSION_OFFSET = 4;
