@@ -20,7 +20,7 @@ final class MirrorFormatTest {
 
     static Stream<Arguments> listMessages() {
         return Stream.of(
-                Arguments.of(new MirrorMessage.Hello(5), "01 00000004 0000000000000005"),
+                Arguments.of(new MirrorMessage.Hello(5), "01 00000005 0000000000000005"),
                 Arguments.of(
                         new MirrorMessage.State(5, 6, Optional.of(POINT)),
                         "02 0000000000000005 0000000000000006 01" + POINT_HEX),
