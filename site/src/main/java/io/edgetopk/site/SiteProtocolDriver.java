@@ -6,6 +6,7 @@ import io.edgetopk.protocol.site.InputProgress;
 import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.protocol.site.StoreTask;
 import io.edgetopk.protocol.site.TaskResult;
 import io.edgetopk.protocol.site.TaskRunner;
@@ -139,8 +140,8 @@ final class SiteProtocolDriver implements LinkListener {
         return protocol.getEventTimeMs(SiteWriter.getNowMs());
     }
 
-    long peekEventTimeMs() {
-        return protocol.peekEventTimeMs(SiteWriter.getNowMs());
+    SiteTime peekTime() {
+        return protocol.peekTime(SiteWriter.getNowMs());
     }
 
     InputProgress getInputProgress() {

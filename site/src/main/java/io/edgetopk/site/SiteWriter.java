@@ -1,5 +1,6 @@
 package io.edgetopk.site;
 
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.local.LocalRankings;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreStatistics;
@@ -66,8 +67,9 @@ final class SiteWriter {
             driver.setReportsPaused(!committer.canReport());
             committer.takeConfirmationRequest().ifPresent(this::requestConfirmation);
             driver.handlePendingEvents();
-            expiry.advanceWindows(getNowMs());
-            localRankings.runDueWork(store, !driver.usesCuts() && committer.canReport());
+            SiteTime time = driver.peekTime();
+            expiry.advanceWindows(time, getNowMs());
+            localRankings.runDueWork(store, time, !driver.usesCuts() && committer.canReport());
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
@@ -122,7 +124,7 @@ final class SiteWriter {
     private void maintainStore() {
         store.maintain();
         if (getNowMs() >= nextRetentionMs) { // A store without capacity is maintained far more often.
-            store.maintainRetainedRecords(driver.peekEventTimeMs());
+            store.maintainRetainedRecords(driver.peekTime());
             senderSaver.saveChanges();
             nextRetentionMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
         }

@@ -1,41 +1,52 @@
 package io.edgetopk.site;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.SiteStore;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
- * Moves the windows while no leader does, so that an outage does not fill the disk. Each start is the last one that the
- * leader has set plus the monotonic time since, so a wrong wall clock expires nothing. Writer thread only.
+ * Moves the windows while no leader does, so that an outage does not fill the disk. They follow a lower bound on the time, so a wrong
+ * wall clock expires nothing. Writer thread only.
  */
 final class WindowExpiry {
-    /** The windows stay this far behind those that a leader would set, which covers days of clock drift. */
-    private static final long MARGIN_MS = 10_000;
+    private static final long INTERVAL_MS = 250;
 
     private final SiteStore store;
     private final BooleanSupplier isCutInUse;
-    private Map<Integer, Long> initialStartsMsById = Map.of();
-    private long initialTimeMs;
+
+    /** The latest time that earlier processes have found passed, minus the monotonic clock at the start. The downtime is unknown. */
+    private final long loggedOffsetMs;
+
+    private long nextAdvanceMs;
 
     /** {@code isCutInUse} returns true while the site has a leader or reads a cut, which an expiry would invalidate. */
-    WindowExpiry(SiteStore store, BooleanSupplier isCutInUse) {
+    WindowExpiry(SiteStore store, BooleanSupplier isCutInUse, long nowMs) {
         this.store = store;
         this.isCutInUse = isCutInUse;
+        loggedOffsetMs = store.getPassedTimeMs() - nowMs;
+        nextAdvanceMs = nowMs;
     }
 
     /** Call it in each iteration of the writer, before a group is appended. */
-    void advanceWindows(long nowMs) {
-        if (isCutInUse.getAsBoolean()) {
-            initialStartsMsById = Map.of();
-        } else if (initialStartsMsById.isEmpty()) {
-            initialStartsMsById = store.getWindowStarts();
-            initialTimeMs = nowMs;
-        } else if (nowMs - initialTimeMs > MARGIN_MS) {
-            Map<Integer, Long> startsMsById = new HashMap<>(initialStartsMsById);
-            startsMsById.keySet().retainAll(store.getWindowStarts().keySet());
-            startsMsById.replaceAll((id, startMs) -> startMs + nowMs - initialTimeMs - MARGIN_MS);
-            store.advanceWindows(startsMsById);
+    void advanceWindows(SiteTime time, long nowMs) {
+        if (nowMs < nextAdvanceMs || isCutInUse.getAsBoolean()) {
+            return;
         }
+        nextAdvanceMs = nowMs + INTERVAL_MS;
+        Map<Integer, Long> startsMsById = new HashMap<>();
+        for (RankingCatalog.Entry entry : store.getRegistration()
+                .map(saved -> saved.getCountedRankings().listRankings())
+                .orElse(List.of())) {
+            Window window = entry.definition().window();
+            if (!window.isAllTime()) {
+                startsMsById.put(entry.id(), time.getWindowStartMs(window, nowMs + loggedOffsetMs));
+            }
+        }
+        store.advanceWindows(startsMsById);
     }
 }

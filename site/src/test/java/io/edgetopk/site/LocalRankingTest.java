@@ -70,6 +70,23 @@ class LocalRankingTest extends SiteFixture {
         await().atMost(TIMEOUT).until(() -> getText("/v1/rankings/hot").contains("unknown_ranking"));
     }
 
+    @Test
+    void windowIsDegradedAfterARestartWithoutACoordinator() throws Exception {
+        leader.submitCommand(Commands.putRanking("hot", RankingDefinition.fromFields(Map.of("window", "1h"))));
+        startReadySite();
+        postEvents("", "a\n");
+        await().atMost(TIMEOUT)
+                .until(() -> awaitRanking("/v1/rankings/hot", "a=1").status() == TopK.Status.LIVE);
+        SiteServerSettings settings = createSettings("data", leader.getAddress());
+        stopSite();
+        leader.close();
+
+        startSite(settings);
+
+        assertThat(awaitRanking("/v1/rankings/hot", "a=1").status()).isEqualTo(TopK.Status.DEGRADED);
+        await().atMost(TIMEOUT).until(() -> awaitRanking("/v1/topk", "a=1").status() == TopK.Status.LIVE);
+    }
+
     private TopK awaitRanking(String path, String... expected) {
         return await().atMost(TIMEOUT)
                 .ignoreExceptions()

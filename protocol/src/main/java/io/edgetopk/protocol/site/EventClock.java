@@ -4,6 +4,7 @@ import static io.edgetopk.protocol.ClockOffsets.TOLERANCE_MS;
 
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,13 @@ final class EventClock {
     private final LongSupplier siteEpochMs;
     private long offsetMs;
     private boolean hasAgreed;
+
+    /** That of the earlier wall clock at the last comparison, while they have never agreed. */
+    private OptionalLong earlierOffsetMs = OptionalLong.empty();
+
+    /** The offset has been within the tolerance of this one ever since. */
+    private Offset steady;
+
     private boolean wasLeaderAhead;
     private @Nullable ClockCorrection correction;
 
@@ -33,16 +41,22 @@ final class EventClock {
     EventClock(LongSupplier siteEpochMs, long nowMs) {
         this.siteEpochMs = siteEpochMs;
         offsetMs = siteEpochMs.getAsLong() - nowMs;
+        steady = new Offset(offsetMs, nowMs);
     }
 
     long readTimeMs(long nowMs) {
         usedTimesMs.accept(nowMs);
         usedOffsetsMs.accept(offsetMs);
-        return peekTimeMs(nowMs);
+        return nowMs + offsetMs;
     }
 
-    long peekTimeMs(long nowMs) {
-        return nowMs + offsetMs;
+    SiteTime peekTime(long nowMs) {
+        OptionalLong passedOffsetMs = hasAgreed ? OptionalLong.of(offsetMs) : earlierOffsetMs;
+        return new SiteTime(
+                nowMs + offsetMs,
+                passedOffsetMs.isPresent() ? OptionalLong.of(nowMs + passedOffsetMs.getAsLong()) : passedOffsetMs,
+                hasAgreed,
+                nowMs - steady.sinceMs());
     }
 
     /** Takes a lower bound on the leader's wall clock. Returns the site's minus that. */
@@ -56,7 +70,8 @@ final class EventClock {
         } else if (!hasAgreed) {
             // Nothing shows which clock is wrong, and the leader's is the one that all other sites check.
             boolean mayBeDelay = differenceMs > 0 && differenceMs <= MAX_SCHEDULE_DELAY_MS;
-            offsetMs = (mayBeDelay ? epochMs : leaderEpochMs) - nowMs;
+            setOffset((mayBeDelay ? epochMs : leaderEpochMs) - nowMs, nowMs);
+            earlierOffsetMs = OptionalLong.of(Math.min(epochMs, leaderEpochMs) - nowMs);
         }
         wasLeaderAhead = isInFuture(leaderEpochMs, nowMs);
         return differenceMs;
@@ -79,7 +94,7 @@ final class EventClock {
                     earlierTimeMs + 2 * TOLERANCE_MS,
                     correction == null || correction.untilMs() <= 0 ? fromMs : Math.min(fromMs, correction.fromMs()),
                     earlierTimeMs);
-            offsetMs = reviewed.offsetMs();
+            setOffset(reviewed.offsetMs(), nowMs);
             usedTimesMs = new LongSummaryStatistics();
             usedOffsetsMs = new LongSummaryStatistics();
         }
@@ -108,8 +123,13 @@ final class EventClock {
         return taken;
     }
 
+    private void setOffset(long newOffsetMs, long nowMs) {
+        offsetMs = newOffsetMs;
+        steady = Math.abs(offsetMs - steady.offsetMs()) > TOLERANCE_MS ? new Offset(offsetMs, nowMs) : steady;
+    }
+
     private void adoptAgreedTime(long epochMs, long nowMs) {
-        offsetMs = epochMs - nowMs;
+        setOffset(epochMs - nowMs, nowMs);
         long latestTimeMs = epochMs + 2 * TOLERANCE_MS;
         usedOffsetsMs.accept(offsetMs);
         if (usedOffsetsMs.getMax() - usedOffsetsMs.getMin() > TOLERANCE_MS) {

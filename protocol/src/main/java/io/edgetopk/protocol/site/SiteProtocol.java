@@ -208,9 +208,9 @@ public final class SiteProtocol implements LinkProtocol {
         return eventClock.readTimeMs(nowMs);
     }
 
-    /** Returns the same time for any purpose but a batch. */
-    public long peekEventTimeMs(long nowMs) {
-        return eventClock.peekTimeMs(nowMs);
+    /** Returns the time for any purpose but a batch. */
+    public SiteTime peekTime(long nowMs) {
+        return eventClock.peekTime(nowMs);
     }
 
     /** Returns why the site must not acknowledge events now, if there is a reason. */

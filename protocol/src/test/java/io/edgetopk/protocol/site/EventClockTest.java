@@ -2,8 +2,11 @@ package io.edgetopk.protocol.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.ranking.Window;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EventClockTest {
@@ -68,6 +71,44 @@ class EventClockTest {
                         ORIGIN_MS + 100 + Math.min(0, errorMs),
                         ORIGIN_MS + 700 + Math.max(0, errorMs)));
         assertThat(clock.readTimeMs(nowMs)).isEqualTo(ORIGIN_MS + nowMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600000, 0", "45000, 0", "-3600000, 0", "0, 3600000", "0, -3600000"})
+    void oneWrongClockExpiresNothingEarlyAndEverythingInTheEnd(long siteStepMs, long leaderErrorMs) {
+        var retention = new Window.Retention(600_000, 1 << 20);
+        var window = new Window.Sliding(10_000, 1000);
+        siteErrorMs = siteStepMs;
+        EventClock clock = startClock();
+
+        while (nowMs < retention.durationMs()) {
+            SiteTime time = clock.peekTime(nowMs);
+            long trueStartMs = window.getStartMs(ORIGIN_MS + nowMs);
+            assertThat(time.getRecordExpiryTimeMs(retention)).isLessThanOrEqualTo(ORIGIN_MS + nowMs);
+            assertThat(time.getWindowStartMs(window, ORIGIN_MS)).isLessThanOrEqualTo(trueStartMs);
+            assertThat(time.isWindowCurrent(window, window.getStartMs(time.eventTimeMs())))
+                    .isFalse();
+            compare(clock, leaderErrorMs);
+        }
+
+        nowMs += 1000;
+        assertThat(clock.peekTime(nowMs).getRecordExpiryTimeMs(retention)).isEqualTo(clock.readTimeMs(nowMs));
+    }
+
+    @Test
+    void windowIsCurrentOnlyWithinTheMarginOfTheAgreedTime() {
+        var window = new Window.Sliding(10_000, 1000);
+        EventClock clock = startClock();
+        compare(clock, 0);
+        siteErrorMs = 3_600_000;
+        nowMs += 60_000;
+        SiteTime time = clock.peekTime(nowMs);
+
+        long startMs = time.getWindowStartMs(window, 0);
+        assertThat(startMs).isEqualTo(ORIGIN_MS + nowMs - 20_000);
+        assertThat(List.of(startMs - 3000, startMs, startMs + 10_000, startMs + 15_000))
+                .map(candidateMs -> time.isWindowCurrent(window, candidateMs))
+                .containsExactly(false, true, true, false);
     }
 
     private EventClock startClock() {

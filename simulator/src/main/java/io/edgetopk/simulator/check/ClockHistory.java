@@ -56,6 +56,9 @@ public final class ClockHistory {
         /** The same, of all processes that ran while their clock or a coordinator's was wrong. */
         long maxResumeDelayMs;
 
+        /** When the latest process first agreed with a leader. */
+        long agreedAtUs = Long.MAX_VALUE;
+
         /** No event with a wrong time has a later time, given or true. */
         long mistimedUntilMs = Long.MIN_VALUE;
     }
@@ -129,18 +132,25 @@ public final class ClockHistory {
 
     public void recordProcessStart(String siteId) {
         getClock(siteId).processResumeDelayMs = 0;
+        getClock(siteId).agreedAtUs = Long.MAX_VALUE;
         getClock(siteId).hasUnjudgedTimes |= getClock(siteId).lastUnconfirmedMs != Long.MIN_VALUE;
     }
 
     /** The unconfirmed times of an ended process count as wrong, and their true times can be as late as {@code latestTimeMs}. */
     public void recordAgreement(String siteId, long latestTimeMs) {
         SiteClock clock = getClock(siteId);
+        clock.agreedAtUs = Math.min(clock.agreedAtUs, scheduler.getNowUs());
         if (clock.hasUnjudgedTimes) {
             long agreedMs = Math.min(latestTimeMs, getTrueEpochMs() + getMaxHiddenErrorMs(siteId));
             clock.mistimedUntilMs = Math.max(clock.mistimedUntilMs, Math.max(clock.lastUnconfirmedMs, agreedMs));
             clock.hasUnjudgedTimes = false;
             clock.lastUnconfirmedMs = Long.MIN_VALUE;
         }
+    }
+
+    /** Returns whether the site's latest process had agreed with a leader, and so judged all earlier times, before {@code timeUs}. */
+    boolean hasJudgedTimesBefore(String siteId, long timeUs) {
+        return getClock(siteId).agreedAtUs < timeUs;
     }
 
     /** Records that a site has stopped for good. No leader can confirm the times of its last batches any more. */

@@ -22,10 +22,12 @@ import java.util.stream.IntStream;
 public final class QueryChecker {
     private final Map<String, ExpectedLog> expectedLogs;
     private final List<Key> keys;
+    private final ClockHistory clocks;
     private final Map<String, QueryResult> seenResults = new HashMap<>();
 
     /** {@code expectedLogs} is by site id, and {@code keys} by key id. */
-    public QueryChecker(Map<String, ExpectedLog> expectedLogs, List<Key> keys) {
+    public QueryChecker(Map<String, ExpectedLog> expectedLogs, List<Key> keys, ClockHistory clocks) {
+        this.clocks = clocks;
         this.expectedLogs = expectedLogs;
         this.keys = keys;
     }
@@ -38,6 +40,7 @@ public final class QueryChecker {
             throw new PromiseViolation("query: id=" + queryId + " has a second result: " + result + " after " + seen);
         } else if (seen == null) {
             checkCounts(queryId, query, result);
+            result.sites().forEach(site -> checkEventTimes(queryId, (Window.Past) query.window(), site, startedAtUs));
             expectedLogs.forEach((siteId, log) -> {
                 // No node can know of the events that a site saves after an operator has retired it.
                 SiteEntry entry = catalog.sites().get(siteId);
@@ -90,6 +93,27 @@ public final class QueryChecker {
             throw new PromiseViolation("query: id=" + queryId + " has total=" + result.total() + ", expected " + total
                     + ", over " + result.sites() + " in " + window + ", with " + result.ranking() + ", expected "
                     + expected);
+        }
+    }
+
+    /** Once the clocks have agreed, an event that a wrong one has moved into or out of the interval is in a gap. */
+    private void checkEventTimes(String queryId, Window.Past window, QueryResult.Site site, long startedAtUs) {
+        if (!clocks.hasJudgedTimesBefore(site.id(), startedAtUs)) {
+            return;
+        }
+        long toleranceMs = clocks.getMaxUnflaggedTimeErrorMs(site.id());
+        long position = 0;
+        for (Event event : ExpectedLog.find(expectedLogs, site.id()).listEvents(site.watermark())) {
+            long current = ++position;
+            boolean isCounted = event.timeMs() >= window.fromMs() && event.timeMs() < window.toMs();
+            long marginMs = isCounted ? toleranceMs : -toleranceMs;
+            boolean belongs =
+                    event.trueTimeMs() >= window.fromMs() - marginMs && event.trueTimeMs() < window.toMs() + marginMs;
+            if (isCounted != belongs
+                    && site.gaps().stream().noneMatch(gap -> gap.first() <= current && current <= gap.last())) {
+                throw new PromiseViolation(
+                        "query: id=" + queryId + " of " + window + " has no gap for " + event + " at " + site);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import io.edgetopk.protocol.site.SenderProgress;
 import io.edgetopk.protocol.site.SiteLog;
 import io.edgetopk.protocol.site.SiteProtocol;
 import io.edgetopk.protocol.site.SiteSettings;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.simulator.core.Clock;
 import io.edgetopk.simulator.network.Host;
 import java.util.ArrayList;
@@ -106,11 +107,9 @@ public final class SiteNode extends Node {
         return Objects.requireNonNull(driver).protocol.getEventTimeMs(getClock().getMonotonicMs());
     }
 
-    /** Returns the same time without giving it to a batch. */
-    public long peekBatchTimeMs() {
-        return Objects.requireNonNull(driver)
-                .protocol
-                .peekEventTimeMs(getClock().getMonotonicMs());
+    /** Returns what the latest process knows of the time. */
+    public SiteTime peekTime() {
+        return Objects.requireNonNull(driver).protocol.peekTime(getClock().getMonotonicMs());
     }
 
     /** Runs {@code listener} once a leader has confirmed the latest process after this call. */

@@ -148,7 +148,7 @@ abstract class SimulatedSite extends StorageServer {
         scheduleCommit(process, store, committer);
         process.repeat(SECOND_US, () -> {
             store.maintain();
-            store.maintainRetainedRecords(node.peekBatchTimeMs());
+            store.maintainRetainedRecords(node.peekTime());
         });
     }
 

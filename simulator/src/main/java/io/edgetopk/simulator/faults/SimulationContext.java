@@ -138,7 +138,7 @@ final class SimulationContext implements ClusterObserver {
         }
         checker = new AnswerChecker(expectedLogs, streams.getKeys(), clocks);
         periods = new PeriodPhases(this, new FinalAnswerChecker(expectedLogs, streams.getKeys()));
-        queries = new QueryPhases(this, new QueryChecker(expectedLogs, streams.getKeys()), seed);
+        queries = new QueryPhases(this, new QueryChecker(expectedLogs, streams.getKeys(), clocks), seed);
         maxEntryCount = sites.size()
                 * streams.getKeys().stream().mapToLong(Limits::getCapacityUnits).sum();
         settings = drawSettings();

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.SiteTime;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ final class LocalRanking {
     record SealedCut(Cut cut, long sealedAtMs) {}
 
     /** What every answer of the site states about it. {@code catalog} names the sites whose logs it has merged. */
-    record SiteFacts(String id, int generation, int laggingSenders, RankingCatalog catalog) {}
+    record SiteFacts(String id, int generation, int laggingSenders, RankingCatalog catalog, SiteTime time) {}
 
     private record Published(TopK answer, long sealedAtMs) {}
 
@@ -85,8 +86,10 @@ final class LocalRanking {
     void publishAnswer(SealedCut source, LocalTopK result, SiteFacts site, long nowMs) {
         Coverage coverage = source.cut().getCoverage();
         long ageMs = nowMs - source.sealedAtMs();
-        boolean isStale =
-                ageMs > MAX_AGE_MS || coverage.stopped() || source.cut().isMistimed();
+        boolean isStale = ageMs > MAX_AGE_MS
+                || coverage.stopped()
+                || source.cut().isMistimed()
+                || !site.time().isWindowCurrent(entry.definition().window(), coverage.windowStartMs());
         Published previous = published;
         boolean isUnchanged = previous != null
                 && result.equals(topK)
@@ -128,7 +131,9 @@ final class LocalRanking {
                 null,
                 null,
                 null,
-                site.laggingSenders());
+                site.laggingSenders(),
+                hasGap(coverage) ? 1L : null,
+                null);
         List<TopK.Site> sites = new ArrayList<>(List.of(coveredSite));
         coverage.mergedLogs().forEach(log -> sites.add(describeMergedLog(log, coveredSite, site.catalog())));
         Instant now = Instant.now();
@@ -145,7 +150,16 @@ final class LocalRanking {
                 result.isComplete() ? TopK.Scope.ALL : TopK.Scope.PREFIX,
                 BigInteger.valueOf(coverage.total()),
                 entry.createdAtMs() == RankingCatalog.UNKNOWN_TIME ? null : Instant.ofEpochMilli(entry.createdAtMs()),
-                null);
+                null,
+                null,
+                null,
+                entry.hasBackfill() ? Instant.ofEpochMilli(entry.countedFromMs()) : null);
+    }
+
+    /** Returns true while the positions that no backfill has added can have events of the ranking. */
+    private boolean hasGap(Coverage coverage) {
+        long startMs = Math.max(coverage.windowStartMs(), entry.countedFromMs());
+        return coverage.first() > 1 && coverage.gaps().stream().anyMatch(gap -> gap.untilMs() >= startMs);
     }
 
     /** As in a coordinator's answer, a log whose site is unknown is named by its id. */

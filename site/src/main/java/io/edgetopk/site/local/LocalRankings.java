@@ -4,6 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.protocol.site.StoreTask;
 import io.edgetopk.site.local.LocalRanking.SealedCut;
 import io.edgetopk.site.storage.SiteStore;
@@ -64,6 +65,7 @@ public final class LocalRankings {
     private volatile @Nullable Map<String, LocalRanking> rankingsByName;
 
     private @Nullable Registration registration;
+    private @Nullable SiteTime time;
     private long cutsInUseAtMs;
 
     public LocalRankings(String siteId, IntSupplier laggingSenderCount, LongSupplier clockMs, Runnable wakeWriter) {
@@ -84,7 +86,8 @@ public final class LocalRankings {
     }
 
     /** Call it in each iteration of the writer. {@code maySeal} is false while the protocol uses the cuts, or may seal none. */
-    public void runDueWork(SiteStore store, boolean maySeal) {
+    public void runDueWork(SiteStore store, SiteTime siteTime, boolean maySeal) {
+        time = siteTime;
         long nowMs = clockMs.getAsLong();
         cutsInUseAtMs = maySeal ? cutsInUseAtMs : nowMs;
         store.getRegistration().ifPresent(this::updateRankings);
@@ -196,8 +199,12 @@ public final class LocalRankings {
 
     private void publishAnswer(LocalRanking ranking, SealedCut source, LocalTopK result) {
         Registration saved = Objects.requireNonNull(registration);
-        var site =
-                new LocalRanking.SiteFacts(siteId, saved.generation(), laggingSenderCount.getAsInt(), saved.catalog());
+        var site = new LocalRanking.SiteFacts(
+                siteId,
+                saved.generation(),
+                laggingSenderCount.getAsInt(),
+                saved.catalog(),
+                Objects.requireNonNull(time));
         ranking.publishAnswer(source, result, site, clockMs.getAsLong());
     }
 }

@@ -377,6 +377,9 @@ final class CommitGroup implements SenderStates {
     /** Logs {@code clockTimeMs}. If a window has raised it to {@code batchTimeMs}, a record before that raises the bound on all times. */
     private void writeBatchTime(long clockTimeMs, long batchTimeMs) {
         BatchTimes next = getBatchTimes().addTime(clockTimeMs, isClockChecked);
+        if (getBatchTimes().untilMs() == 0 && next.untilMs() != 0) {
+            LogRecords.writeUncheckedStart(records);
+        }
         if (batchTimeMs > Math.max(getMaxEventTimeMs(), next.getMaxTimeMs())) {
             writeBatchTimes(new BatchTimes(batchTimeMs, 0, 0));
         }

@@ -1,9 +1,11 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
@@ -223,11 +225,24 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public void maintainRetainedRecords(long eventTimeMs) {
+    public void maintainRetainedRecords(SiteTime time) {
         // A snapshot writes the tables, and a merge can rewrite all runs.
         long countBytes = counts.getUsedBytes()
                 + counts.listRuns().stream().mapToLong(Run::getSize).sum();
-        retained.maintain(eventTimeMs, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+        retained.maintain(time, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+    }
+
+    @Override
+    public long getPassedTimeMs() {
+        long timeMs = state.getBatchTimes().checkedMs();
+        for (RankingCounts ranking : counts.getRankings()) {
+            long lengthMs =
+                    ranking.getDefinition().window() instanceof Window.Sliding sliding ? sliding.durationMs() : 0;
+            if (!ranking.isClosing() && ranking.getWindowStartMs() > 0) {
+                timeMs = Math.max(timeMs, ranking.getWindowStartMs() + lengthMs);
+            }
+        }
+        return timeMs;
     }
 
     @Override
@@ -400,7 +415,8 @@ final class DurableSiteStore implements SiteStore {
 
     private RetainedRecords.LogEnd getLogEnd() {
         long maxTimeMs = state.getMaxEventTimeMs();
-        return new RetainedRecords.LogEnd(getWatermark(), maxTimeMs == 0 ? Long.MAX_VALUE : maxTimeMs);
+        return new RetainedRecords.LogEnd(
+                getWatermark(), maxTimeMs == 0 ? Long.MAX_VALUE : maxTimeMs, state.getMistimedRecords());
     }
 
     private RankingCounts getRanking(int rankingId) {

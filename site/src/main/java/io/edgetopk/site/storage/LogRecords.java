@@ -22,6 +22,7 @@ import io.edgetopk.site.storage.disk.CorruptDataException;
 import io.edgetopk.site.storage.disk.Sections;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.retained.MistimedRecords;
 import io.edgetopk.site.storage.table.KeyArena;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,10 +68,14 @@ final class LogRecords {
     private static final int PANE_CLOSE = 25;
     private static final int BACKFILL_START = 26;
     private static final int BACKFILL_STEP = 27;
-    private static final int MISTIMED_POSITIONS = 28;
     private static final int STREAM_STATE = 32;
     private static final int SENDER_ADDITION = 40;
     private static final int SENDER_REMOVAL = 41;
+    private static final int MISTIMED_POSITIONS = 42;
+    private static final int UNCHECKED_START = 43;
+
+    /** Only release 0.5.0 writes it. */
+    private static final int V4_MISTIMED_POSITIONS = 28;
 
     /** Only releases before 0.5.0 write it. Each block has the version too. */
     private static final int FORMAT_VERSION = 8;
@@ -211,11 +216,14 @@ final class LogRecords {
         output.writeVarint(priorTimeMs);
     }
 
-    /** See {@link StoreState#markMistimed}. */
-    static void writeMistimedPositions(ByteWriter output, long lastPosition, long untilMs) {
+    static void writeMistimedPositions(ByteWriter output, MistimedRecords.Range range) {
         output.writeVarint(MISTIMED_POSITIONS);
-        output.writeVarint(lastPosition);
-        output.writeVarint(untilMs);
+        range.writeTo(output);
+    }
+
+    /** The next position is the first of those whose {@link BatchTimes} are unchecked. */
+    static void writeUncheckedStart(ByteWriter output) {
+        output.writeVarint(UNCHECKED_START);
     }
 
     static void writeRankingStop(ByteWriter output, int rankingNumber) {
@@ -308,7 +316,10 @@ final class LogRecords {
                 case BACKFILL_START -> readRanking(input).startBackfill(BackfillState.readFrom(input));
                 case BACKFILL_STEP ->
                     applyBackfillStep(input.readVarintAsInt(), input.readVarint(), input.readVarint());
-                case MISTIMED_POSITIONS -> state.markMistimed(input.readVarint(), input.readVarint());
+                case MISTIMED_POSITIONS -> state.markMistimed(MistimedRecords.Range.readFrom(input));
+                case V4_MISTIMED_POSITIONS ->
+                    state.markMistimed(MistimedRecords.createVersion4Range(input.readVarint(), input.readVarint()));
+                case UNCHECKED_START -> state.markUncheckedStart();
                 case WINDOW_DAMAGE -> applyWindowDamage(input);
                 case BATCH_TIMES -> state.setBatchTimes(BatchTimes.readFrom(input));
                 case MERGE_STEP -> applyMergeStep(input.readLong(), input.readVarint());

@@ -7,6 +7,7 @@ import io.edgetopk.site.storage.count.BackfillState;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.count.WindowDamage;
+import io.edgetopk.site.storage.retained.MistimedRecords;
 import java.util.List;
 import java.util.Map;
 
@@ -21,6 +22,8 @@ final class RegistrationWriter {
     private final FrameWriter frames;
     private final StoreMaintenance maintenance;
 
+    private final long firstPositionOfProcess;
+
     /** What earlier processes have left for the first agreement of the clocks to judge. */
     private BatchTimes recoveredTimes;
 
@@ -33,6 +36,7 @@ final class RegistrationWriter {
         this.maintenance = maintenance;
         counts = state.getCounts();
         projections = collectProjections();
+        firstPositionOfProcess = state.getWatermark() + 1;
         recoveredTimes = state.getBatchTimes();
     }
 
@@ -72,6 +76,7 @@ final class RegistrationWriter {
 
     void saveClockCorrection(ClockCorrection received) {
         ClockCorrection correction = recoveredTimes.extendCorrection(received);
+        long firstPosition = recoveredTimes.untilMs() == 0 ? firstPositionOfProcess : state.getFirstUncheckedPosition();
         recoveredTimes = BatchTimes.NONE;
         group.markClockChecked();
         // A group that waits for a mirror has its times already, and is not counted yet.
@@ -84,12 +89,14 @@ final class RegistrationWriter {
                 }
             });
         }
-        long lastPosition = group.getEndWatermark();
-        if (correction.untilMs() > 0
-                && getCatalog().findRetention().isPresent()
-                && !frames.trySaveRecord(
-                        output -> LogRecords.writeMistimedPositions(output, lastPosition, correction.untilMs()))) {
-            state.markMistimed(lastPosition, correction.untilMs());
+        if (correction.untilMs() > 0 && getCatalog().findRetention().isPresent()) {
+            // The recovered times have an exclusive end.
+            long untilMs = Math.max(received.untilMs(), correction.untilMs() - 1);
+            var range = new MistimedRecords.Range(
+                    firstPosition, group.getEndWatermark(), Math.max(0, correction.fromMs()), untilMs);
+            if (!frames.trySaveRecord(output -> LogRecords.writeMistimedPositions(output, range))) {
+                state.markMistimed(range);
+            }
         }
         BatchTimes judged = state.getBatchTimes().applyCorrection(correction);
         if (!judged.equals(state.getBatchTimes())) {

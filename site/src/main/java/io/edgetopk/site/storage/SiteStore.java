@@ -4,6 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -127,7 +128,10 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     void maintain();
 
     /** Writes the retained records that wait, and deletes those that have expired or do not fit. Call it about once a second. */
-    void maintainRetainedRecords(long eventTimeMs);
+    void maintainRetainedRecords(SiteTime time);
+
+    /** Returns the latest time that the log shows to have passed by a checked clock, or 0. */
+    long getPassedTimeMs();
 
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);

@@ -165,7 +165,7 @@ final class Snapshot {
             state.setBatchTimes(BatchTimes.readFrom(header));
         }
         if (reader.getFormatVersion() >= 4) {
-            state.readBackfillState(header);
+            state.readBackfillState(header, reader.getFormatVersion());
         }
         for (int count = reader.getFormatVersion() >= 5 ? header.readVarintAsInt() : 0; count > 0; count--) {
             state.getReportingSenders().add(SenderIdentity.readFrom(reader.getInput()));

@@ -10,6 +10,7 @@ import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
+import io.edgetopk.site.storage.retained.MistimedRecords;
 import io.edgetopk.site.storage.run.ColumnSelector;
 import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
@@ -38,11 +39,10 @@ final class StoreState implements Closeable {
     /** In all rankings. It tells apart the cuts of one watermark. */
     private long backfillStepCount;
 
-    /** A wrong clock may have dated the retained records up to this position. */
-    private long mistimedWatermark;
+    private MistimedRecords mistimedRecords = MistimedRecords.NONE;
 
-    /** No true or given time of those records is later. */
-    private long mistimedUntilMs;
+    /** No earlier position has one of the unchecked {@link #batchTimes}. */
+    private long firstUncheckedPosition = 1;
 
     /** The positions up to this one were saved with other labels. */
     private long relabelledWatermark;
@@ -147,18 +147,32 @@ final class StoreState implements Closeable {
 
     /** Returns the last position that no backfill may add to {@code ranking}. */
     long getBackfillLimit(RankingCounts ranking) {
-        return Math.max(mistimedWatermark, ranking.getDefinition().siteLabels().isEmpty() ? 0 : relabelledWatermark);
+        return Math.max(
+                mistimedRecords.getLastPosition(),
+                ranking.getDefinition().siteLabels().isEmpty() ? 0 : relabelledWatermark);
     }
 
-    /** No true or given time of the positions up to {@code lastPosition} is after {@code untilMs}. */
-    void markMistimed(long lastPosition, long untilMs) {
-        mistimedWatermark = lastPosition;
-        mistimedUntilMs = lastPosition == 0 ? 0 : Math.max(mistimedUntilMs, untilMs);
+    MistimedRecords getMistimedRecords() {
+        return mistimedRecords;
+    }
+
+    long getFirstUncheckedPosition() {
+        return firstUncheckedPosition;
+    }
+
+    void markUncheckedStart() {
+        firstUncheckedPosition = watermark + 1;
+    }
+
+    void markMistimed(MistimedRecords.Range range) {
+        mistimedRecords = mistimedRecords.addRange(range);
     }
 
     /** Returns a bound on the true times of the positions before some point, whose given times are at most {@code priorTimeMs}. */
     long widenPriorTime(long priorTimeMs) {
-        return Math.max(priorTimeMs, mistimedUntilMs);
+        return mistimedRecords.ranges().stream()
+                .mapToLong(MistimedRecords.Range::untilMs)
+                .reduce(priorTimeMs, Math::max);
     }
 
     /** Call before the history takes {@code next}, which applies from the position {@code first} on. */
@@ -172,15 +186,19 @@ final class StoreState implements Closeable {
 
     void writeBackfillState(ByteWriter output) {
         output.writeVarint(backfillStepCount);
-        output.writeVarint(mistimedWatermark);
-        output.writeVarint(mistimedUntilMs);
+        mistimedRecords.writeTo(output);
+        output.writeVarint(firstUncheckedPosition);
         output.writeVarint(relabelledWatermark);
     }
 
-    void readBackfillState(ByteReader input) {
+    void readBackfillState(ByteReader input, int formatVersion) {
         backfillStepCount = input.readVarint();
-        mistimedWatermark = input.readVarint();
-        mistimedUntilMs = input.readVarint();
+        if (formatVersion == 4) {
+            markMistimed(MistimedRecords.createVersion4Range(input.readVarint(), input.readVarint()));
+        } else {
+            mistimedRecords = MistimedRecords.readFrom(input);
+            firstUncheckedPosition = input.readVarint();
+        }
         relabelledWatermark = input.readVarint();
     }
 

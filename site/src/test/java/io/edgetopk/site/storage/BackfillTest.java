@@ -396,7 +396,7 @@ final class BackfillTest {
 
     private void commitAndRetain(EventBatch batch, long timeMs) {
         assertThat(fixture.commitGroup(batch).get(0)).isInstanceOf(AppendResult.Saved.class);
-        fixture.store.maintainRetainedRecords(timeMs);
+        fixture.store.maintainRetainedRecords(StoreFixture.createAgreedTime(timeMs));
         fixture.finishTasks();
     }
 

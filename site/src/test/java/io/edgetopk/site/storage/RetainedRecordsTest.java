@@ -18,6 +18,7 @@ import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.records.ParsedRecord;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.DiskFile;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -79,6 +81,51 @@ final class RetainedRecordsTest {
         assertThat(rankClients(new KeyMatch(List.of("key"), "", Key.of("7")))).containsExactly("c4=1");
         assertThat(rankClients(new KeyMatch(List.of("key", "status"), ":", Key.of("/a:200"))))
                 .containsExactly("c1=1", "c9=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {45_000, HOUR_MS, -HOUR_MS})
+    void queryThatDividesMistimedRecordsHasTheirPositionsAsAGap(long errorMs) throws IOException {
+        retainFields(FIELDS, RETENTION);
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
+        commitRows(START_MS, "/before");
+        maintainAt(START_MS);
+        fixture.open(fixture.disk.killProcess());
+        long trueMs = START_MS + 20_000;
+        commitRows(trueMs + errorMs, "/mistimed", "/mistimed");
+        long fromMs = trueMs + Math.min(0, errorMs);
+        long untilMs = trueMs + Math.max(0, errorMs);
+        fixture.store.saveClockCorrection(new ClockCorrection(trueMs + 5000, fromMs, untilMs));
+        maintainAt(trueMs + 1000);
+        commitRows(trueMs + 2000, "/after");
+        maintainAt(trueMs + 2000);
+        fixture.open(fixture.disk.killProcess());
+
+        Cut divided = runQuery(Map.of(), START_MS, trueMs + 3000);
+        assertThat(formatKeys(divided)).containsExactly("/after=1", "/before=1");
+        assertThat(formatGaps(divided)).containsExactly("2..3");
+        assertThat(formatGaps(runQuery(Map.of(), trueMs, trueMs + 3000)))
+                .singleElement()
+                .asString()
+                .endsWith("..3");
+        Cut whole = runQuery(Map.of(), Math.min(START_MS, fromMs), untilMs + 3000);
+        assertThat(formatKeys(whole)).containsExactly("/mistimed=2", "/after=1", "/before=1");
+        assertThat(formatGaps(whole)).isEmpty();
+
+        maintainAt(trueMs + RETENTION.durationMs() + 60_000);
+        assertThat(getRetainedBytes()).isZero();
+    }
+
+    @Test
+    void uncheckedClockDeletesOnlyWhatIsOldByTheMonotonicClock() {
+        retainFields(FIELDS, RETENTION);
+        commitRows(START_MS, "/a");
+        for (long uptimeMs : new long[] {0, RETENTION.durationMs() - 1, RETENTION.durationMs()}) {
+            fixture.store.maintainRetainedRecords(
+                    new SiteTime(START_MS + HOUR_MS + uptimeMs, OptionalLong.empty(), false, uptimeMs));
+            fixture.finishTasks();
+            assertThat(getRetainedBytes() > 0).isEqualTo(uptimeMs < RETENTION.durationMs());
+        }
     }
 
     @Test
@@ -476,7 +523,7 @@ final class RetainedRecordsTest {
     }
 
     private void maintainAt(long timeMs) {
-        fixture.store.maintainRetainedRecords(timeMs);
+        fixture.store.maintainRetainedRecords(StoreFixture.createAgreedTime(timeMs));
         fixture.finishTasks();
     }
 

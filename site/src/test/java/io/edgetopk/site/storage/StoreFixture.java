@@ -13,6 +13,7 @@ import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.DiskFile;
@@ -24,6 +25,7 @@ import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -87,6 +89,11 @@ public final class StoreFixture {
             store.append(createBatch(List.of("filler")), result -> {});
             store.commit();
         }
+    }
+
+    /** Returns what a site knows just after its clock has agreed with the leader's. */
+    public static SiteTime createAgreedTime(long timeMs) {
+        return new SiteTime(timeMs, OptionalLong.of(timeMs), true, 0);
     }
 
     static void assertRefused(AppendResult result, AppendResult.Reason expected) {

@@ -28,21 +28,23 @@ final class RecordScan implements Closeable {
     private final Window.Past window;
     private final long watermark;
     private final long latestTimeMs;
+
+    /** Their blocks are left out as gaps, because the interval can have or lack any of their records. */
+    private final MistimedRecords mistimed;
+
     private final Lock cpuLock;
     private volatile @Nullable List<SegmentReader> segments;
     private volatile boolean isClosed;
     private volatile double progress;
 
-    /**
-     * @param latestTimeMs no position up to {@code watermark} has a later time
-     * @param cpuLock held for each block, so that all scans of a site together take one core
-     */
-    RecordScan(RecordStore store, RankingDefinition query, long watermark, long latestTimeMs, Lock cpuLock) {
+    /** {@code cpuLock} is held for each block, so that all scans of a site together take one core. */
+    RecordScan(RecordStore store, RankingDefinition query, RetainedRecords.LogEnd end, Lock cpuLock) {
         this.store = store;
         this.query = query;
         window = (Window.Past) query.window();
-        this.watermark = watermark;
-        this.latestTimeMs = latestTimeMs;
+        watermark = end.watermark();
+        latestTimeMs = end.latestTimeMs();
+        mistimed = end.mistimed().selectDividedBy(window);
         this.cpuLock = cpuLock;
     }
 
@@ -71,7 +73,9 @@ final class RecordScan implements Closeable {
                 long last = Math.min(header.getLast(), lastValid);
                 addGap(new Gap(next, header.first() - 1, header.priorTimeMs()), excluded, gaps);
                 next = last + 1;
-                if (header.maxTimeMs() >= window.fromMs()
+                if (mistimed.overlaps(header.first(), last, header.maxTimeMs())) {
+                    addGap(new Gap(header.first(), last, header.maxTimeMs()), excluded, gaps);
+                } else if (header.maxTimeMs() >= window.fromMs()
                         && header.minTimeMs() < window.toMs()
                         && total <= Coverage.MAX_PROGRESS
                         && !Gaps.containsRange(excluded, header.first(), last)) {
@@ -112,10 +116,11 @@ final class RecordScan implements Closeable {
     }
 
     private void addGap(Gap gap, List<Gap> excluded, List<Gap> gaps) {
+        long untilMs = mistimed.widenTime(gap.first(), gap.last(), gap.untilMs());
         if (gap.first() <= gap.last()
-                && gap.untilMs() >= window.fromMs()
+                && untilMs >= window.fromMs()
                 && !Gaps.containsRange(excluded, gap.first(), gap.last())) {
-            gaps.add(gap);
+            gaps.add(new Gap(gap.first(), gap.last(), untilMs));
         }
     }
 

@@ -2,6 +2,7 @@ package io.edgetopk.site.storage.retained;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.table.KeyHasher;
@@ -118,12 +119,12 @@ final class RecordStore implements Closeable {
     }
 
     /**
-     * Writes the open block, and deletes the segments that have expired at {@code nowMs} or do not fit.
+     * Writes the open block, and deletes the segments that have expired at {@code time} or do not fit.
      *
      * @param reservedBytes the free space to leave for the log and the counts
      * @param isLogBlocked true if those cannot be written, as under a quota that the free space does not show
      */
-    void maintain(long nowMs, long reservedBytes, boolean isLogBlocked) {
+    void maintain(SiteTime time, MistimedRecords mistimed, long reservedBytes, boolean isLogBlocked) {
         submitTask(() -> {
             boolean hadFailed = hasFailed;
             hasFailed = false;
@@ -137,7 +138,7 @@ final class RecordStore implements Closeable {
                 closeReadersOfDeletedSegments();
             }
             deleteForeignSegments();
-            deleteExpiredSegments(nowMs);
+            deleteExpiredSegments(time, mistimed);
             writeOpenBlock();
         });
     }
@@ -273,16 +274,21 @@ final class RecordStore implements Closeable {
         }
     }
 
-    /** A segment that a wrong clock has dated ahead expires with the first later one. */
-    private void deleteExpiredSegments(long nowMs) throws IOException {
+    /** A segment that a wrong clock has dated ahead expires with the first later one, and one that it has dated back by its true time. */
+    private void deleteExpiredSegments(SiteTime time, MistimedRecords mistimed) throws IOException {
         if (settings == null) {
             return;
         }
         Window.Retention retention = getRetention(settings);
         List<Segment> all = listSegments();
         int expiredCount = all.size();
-        while (expiredCount > 0 && all.get(expiredCount - 1).endMs() > retention.getStartMs(nowMs) - EXPIRY_DELAY_MS) {
-            expiredCount--;
+        long startMs = retention.getStartMs(time.getRecordExpiryTimeMs(retention)) - EXPIRY_DELAY_MS;
+        for (long last = Long.MAX_VALUE; expiredCount > 0; expiredCount--) {
+            Segment segment = all.get(expiredCount - 1);
+            if (mistimed.widenTime(segment.first(), Math.min(last, segment.lastValid()), segment.endMs()) <= startMs) {
+                break;
+            }
+            last = segment.first() - 1;
         }
         for (Segment segment : all.subList(0, expiredCount)) {
             deleteSegment(segment);

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.site.Cut;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
@@ -23,8 +24,8 @@ import java.util.function.Supplier;
  * {@link #close} waits for the disk or a lock.
  */
 public final class RetainedRecords implements Closeable {
-    /** The end of a log: its watermark, and a time that none of its records is after. */
-    public record LogEnd(long watermark, long latestTimeMs) {}
+    /** The end of a log: its watermark, a time that none of its records is after, and which of them may have a wrong one. */
+    public record LogEnd(long watermark, long latestTimeMs, MistimedRecords mistimed) {}
 
     private static final class Query {
         final RecordScan scan;
@@ -119,10 +120,11 @@ public final class RetainedRecords implements Closeable {
     }
 
     /** Call about once a second. See {@link RecordStore#maintain}. */
-    public void maintain(long nowMs, long reservedBytes, boolean isLogBlocked) {
+    public void maintain(SiteTime time, long reservedBytes, boolean isLogBlocked) {
         if (isInUse()) {
-            store.maintain(nowMs, reservedBytes, isLogBlocked);
+            store.maintain(time, logEnd.get().mistimed(), reservedBytes, isLogBlocked);
         }
+        long nowMs = time.eventTimeMs();
         // A site without a leader does not learn that a query has ended.
         new TreeMap<>(queries).forEach((id, query) -> {
             query.idleSinceMs = Math.min(query.idleSinceMs, nowMs);
@@ -149,8 +151,7 @@ public final class RetainedRecords implements Closeable {
 
     private Query startQuery(RankingCatalog.Entry entry) {
         endQuery(entry.id());
-        LogEnd end = logEnd.get();
-        var scan = new RecordScan(store, entry.definition(), end.watermark(), end.latestTimeMs(), cpuLock);
+        var scan = new RecordScan(store, entry.definition(), logEnd.get(), cpuLock);
         var query = new Query(
                 scan,
                 directory.startTask(() -> QueryCut.countRecords(scan, entry.definition(), hasher, queryTableBytes)));
