@@ -1207,7 +1207,7 @@ components:
               merged_into: {type: string, description: The site that has taken over this retired site's counts.}
               lost_before: {type: string, format: date-time, description: "The site was reset, so events that it saved before this time may be missing."}
               forked: {type: boolean, description: A second process of the site has acknowledged events that are not counted.}
-              gap_first: {type: integer, format: int64, minimum: 1, description: "The site's events from this position to before `first` are not counted, and may belong to the ranking. It was unreachable at the creation, or its backfill is running or has found a gap. For a retired site with `watermark` 0, that is all its events."}
+              gap_first: {type: integer, format: int64, minimum: 1, description: "The site's events from this position to before `first` are not counted, and may belong to the ranking. It was unreachable at the creation, or its backfill is running or has found a gap. For a retired or merged site with `watermark` 0, that is all its events from this position on."}
               clock_offset_ms: {type: integer, format: int64, description: The site's clock minus the leader's. Absent unless they differ by over 0.25 s beyond what the round trip explains.}
               lagging_senders: {type: integer, minimum: 0, description: "`ship --follow` processes that have stopped, or are more than 10 s behind."}
         excluded_sites: {type: array, items: {type: string}, description: "Empty except in an answer of the reachable sites, and in that of a period."}

@@ -383,3 +383,46 @@ tests:
       - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
         eval_time: 102m
         exp_samples: []
+
+  - name: a site that is only stale raises no alert as its events leave the window, or when it returns
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_ranking_total_weight{instance="c1", ranking="hot"}', values: 10000x170}
+      - {series: 'edgetopk_ranking_site_stale{instance="c1", ranking="hot", site="s2"}', values: _x70 1x79 stale}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/regional"}', values: 4000x73 1000x75 4000x20}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/regional"}', values: 4000x73 1000x75 4000x20}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/regional"}', values: 0.4x170}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/regional"}', values: 1x170}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/only-s2"}', values: 900x73 stale _x75 900x20}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/only-s2"}', values: 900x73 stale _x75 900x20}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/only-s2"}', values: 0.09x73 stale _x75 0.09x20}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/only-s2"}', values: 2x73 stale _x75 2x20}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/other"}', values: _x74 20x75 stale}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/other"}', values: _x74 20x75 stale}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/other"}', values: _x74 0.002x75 stale}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/other"}', values: _x74 10x75 stale}
+    promql_expr_test:
+      - expr: count by (alertname, key) (count_over_time(ALERTS{alertstate="firing"}[170m]))
+        eval_time: 170m
+        exp_samples: []
+
+  - name: a site that stays down, and one that is stale for a moment, hold back no alert
+    interval: 1m
+    input_series:
+      - {series: 'edgetopk_ranking_total_weight{instance="c1", ranking="hot"}', values: 10000x170}
+      - {series: 'edgetopk_ranking_site_stale{instance="c1", ranking="hot", site="s2"}', values: 1x170}
+      - {series: 'edgetopk_ranking_site_stale{instance="c1", ranking="hot", site="s3"}', values: _x59 1 stale _x10 1 stale}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/last"}', values: 20x170}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/last"}', values: 20x170}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/last"}', values: 0.002x170}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/last"}', values: 20x170}
+      - {series: 'edgetopk_key_count_min{instance="c1", ranking="hot", key="/new"}', values: _x70 900x30}
+      - {series: 'edgetopk_key_count_max{instance="c1", ranking="hot", key="/new"}', values: _x70 900x30}
+      - {series: 'edgetopk_key_share{instance="c1", ranking="hot", key="/new"}', values: _x70 0.09x30}
+      - {series: 'edgetopk_key_rank{instance="c1", ranking="hot", key="/new"}', values: _x70 3x30}
+    promql_expr_test:
+      - expr: count by (alertname, key) (ALERTS{alertstate="firing"})
+        eval_time: 71m
+        exp_samples:
+          - {labels: '{alertname="EdgetopkKeySurge", key="/new"}', value: 1}
+          - {labels: '{alertname="EdgetopkNewEntrant", key="/new"}', value: 1}

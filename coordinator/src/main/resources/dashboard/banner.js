@@ -5,7 +5,7 @@
 /** @import {Answer, BlockedReason} from "./types.js" */
 /** @import {View} from "./view.js" */
 
-import { countActiveSites, countSites, describeCondition, INPUT_WARNINGS } from "./coverage.js";
+import { countActiveSites, countSites, describeCondition, getStartTime, INPUT_WARNINGS } from "./coverage.js";
 import { getElement, setText } from "./dom.js";
 import { formatAnswerTime, formatCount, formatQuantity, formatSiteList, formatTime } from "./format.js";
 import { isLiveView } from "./view.js";
@@ -102,14 +102,14 @@ function describeStoredAnswer({ stored: { value: answer, failure }, createdAt })
   }
   const period = `the period from ${formatTime(answer.period_start ?? "")} to ${formatTime(answer.period_end ?? "")}`;
   const warnings = storedStatus === "live" ? [describeResets(answer)] : [`${title}.`, ...sentences];
-  const countedFrom = answer.counted_from ?? createdAt;
+  const countedFrom = getStartTime({ created_at: createdAt, ...answer });
   if (answer.final) {
     return {
       status: "final",
       title: `Final answer of ${period}`,
       sentences: [
         "Its counts are exact, and will not change.",
-        countedFrom && countedFrom > (answer.period_start ?? "")
+        countedFrom > (answer.period_start ?? "")
           ? `They start at the ranking's ${answer.counted_from ? "backfill" : "creation"}, ${formatTime(countedFrom)}.`
           : "",
         ...warnings,

@@ -88,21 +88,39 @@ export function getMissingSiteIds({ sites, excluded_sites: excludedIds }) {
 }
 
 /**
- * Returns the sites whose events from before a reset may be missing.
+ * Returns getMissingSiteIds, and the sites whose earlier events answer lacks for good, in the order of `edgetopk top`.
  * @param {Answer} answer
  */
-export function getResetSiteIds(answer) {
-  return listSiteIds(answer, "lost_before");
+export function getIncompleteSiteIds(answer) {
+  const missingIds = new Set(getMissingSiteIds(answer));
+  const sites = answer.sites.filter((site) => missingIds.has(site.id) || site.gap_first || site.lost_before || site.forked);
+  return [...new Set([...answer.excluded_sites, ...sites.map((site) => site.id)])];
 }
 
 /**
- * Returns the time from which every site counts, or "" if the answer covers all events.
+ * Returns the time from which every site counts, or "" if the answer covers all events. A ranking that is younger than its window
+ * starts at its creation or backfill only if it leaves out events that were saved before.
  * @param {Answer} answer
  */
-export function getStartTime({ created_at: createdAt, counted_from: countedFrom, sites, site_summary: summary }) {
-  const starts = (summary ? [summary] : sites).map((part) => part.window_start ?? "");
-  // The API's times have one format, so they sort as text.
-  return starts.reduce((a, b) => (a > b ? a : b), countedFrom ?? createdAt ?? "");
+export function getStartTime(answer) {
+  const { sites, site_summary: summary } = answer;
+  const windowStart =
+    answer.period_start ?? findLatestTime((summary ? [summary] : sites).map((part) => part.window_start ?? ""));
+  const coversWholeLogs =
+    (summary ? summary.max_first === 1 : sites.every((site) => site.first === 1)) &&
+    countSites(answer, "retired") === 0 &&
+    sites.every((site) => site.generation === 1);
+  return windowStart && coversWholeLogs
+    ? windowStart
+    : findLatestTime([windowStart, answer.counted_from ?? answer.created_at ?? ""]);
+}
+
+/**
+ * The API's times have one format, so they sort as text.
+ * @param {string[]} times
+ */
+function findLatestTime(times) {
+  return times.reduce((a, b) => (a > b ? a : b), "");
 }
 
 /** @param {Definition | undefined} definition */

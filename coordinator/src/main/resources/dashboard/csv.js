@@ -2,7 +2,7 @@
 
 /** @import {Answer} from "./types.js" */
 
-import { getMissingSiteIds, getResetSiteIds, getStartTime, hasIncompleteInput } from "./coverage.js";
+import { getIncompleteSiteIds, getStartTime, hasIncompleteInput } from "./coverage.js";
 import { escapeKey } from "./format.js";
 
 const HEADER =
@@ -18,11 +18,10 @@ const HEADER =
 export function downloadCsv(name, unit, answer, isDisconnected) {
   // The API's times have one format, so they sort as text.
   const endTime = answer.period_end && answer.period_end < answer.as_of ? answer.period_end : answer.as_of;
-  const periodStart = answer.period_start && [answer.period_start, answer.counted_from ?? answer.created_at ?? ""].sort()[1];
   const common = [
     answer.version,
     name,
-    ...[periodStart ?? getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
+    ...[getStartTime(answer), endTime].map((time) => time.replace(".000Z", "Z")),
     answer.scope ?? "all",
     answer.final ? "final" : isDisconnected ? "disconnected" : getStatusName(answer),
     answer.total ?? "",
@@ -44,8 +43,8 @@ export function downloadCsv(name, unit, answer, isDisconnected) {
 /** @param {Answer} answer */
 function formatMissingSites(answer) {
   const omittedCount = answer.site_summary?.omitted_count ?? 0;
-  const ids = new Set([...getMissingSiteIds(answer), ...getResetSiteIds(answer)]);
-  return [...ids].join(" ") + (omittedCount > 0 && ids.size > 0 ? " ..." : "");
+  const ids = getIncompleteSiteIds(answer);
+  return ids.join(" ") + (omittedCount > 0 && ids.length > 0 ? " ..." : "");
 }
 
 /**

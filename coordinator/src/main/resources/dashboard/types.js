@@ -51,6 +51,8 @@
 /**
  * @typedef {object} Site
  * @property {string} id
+ * @property {number} generation
+ * @property {number} first
  * @property {string} [window_start]
  * @property {number} watermark
  * @property {boolean} [forked]
@@ -72,6 +74,7 @@
 /**
  * @typedef {object} SiteSummary
  * @property {number} watermark_sum
+ * @property {number} max_first
  * @property {string} [window_start]
  * @property {Partial<Record<SiteCondition, number>>} counts
  * @property {number} omitted_count the sites with a condition that the answer does not list

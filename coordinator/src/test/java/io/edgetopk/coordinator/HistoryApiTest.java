@@ -98,6 +98,35 @@ class HistoryApiTest {
         cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/utc", "{\"window\": \"hour\"}");
         Instant start = Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofHours(5));
         Instant end = start.plus(Duration.ofHours(1));
+        Path samples = storeSamples(start, end);
+        String path = "/v1/rankings/utc/history?period=" + start;
+        assertThat(cluster.sendGet("c1", path).body()).contains("\"final\":false");
+
+        Files.delete(listFiles(samples).first());
+
+        assertThat(cluster.sendGet("c1", path).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void openPeriodWithoutAnActiveSiteHasNoAnswerYet() throws Exception {
+        Instant start = Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofHours(5));
+        ZoneOffset zone = ZoneOffset.ofHours(
+                Math.floorMod(12 - start.atOffset(ZoneOffset.UTC).getHour(), 24) - 12);
+        String definition = Json.MAPPER.writeValueAsString(Map.of("window", "day", "time_zone", zone.getId()));
+        cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/utc", definition);
+        storeSamples(start, start.plus(Duration.ofHours(1)));
+
+        HttpResponse<String> response = TestCoordinators.HTTP.send(
+                cluster.createRequest("c1", "/v1/rankings/utc/history?period=" + start, TestCoordinators.READ_TOKEN)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+
+        assertThat(response.body()).contains("the ranking has no active site");
+        assertThat(response.statusCode()).isEqualTo(503);
+    }
+
+    /** Gives the ranking {@code utc} a view of the window from {@code start} at both times, and returns their directory. */
+    private Path storeSamples(Instant start, Instant end) throws IOException {
         var states = new StateSequence();
         states.sites = List.of(StateSequence.createSite("s1", Answer.SiteState.ACTIVE, start.toEpochMilli()));
         states.applyEntry(0);
@@ -117,12 +146,7 @@ class HistoryApiTest {
         for (Path file : listFiles(directory.resolve("backup/utc"))) {
             Files.move(file, samples.resolve(file.getFileName()));
         }
-        String path = "/v1/rankings/utc/history?period=" + start;
-        assertThat(cluster.sendGet("c1", path).body()).contains("\"final\":false");
-
-        Files.delete(listFiles(samples).first());
-
-        assertThat(cluster.sendGet("c1", path).statusCode()).isEqualTo(404);
+        return samples;
     }
 
     private static SortedSet<Path> listFiles(Path parent) throws IOException {

@@ -288,14 +288,11 @@ public record TopK(
             first = Math.max(first, 1); // A 0.1 coordinator omits the field.
         }
 
-        /** Returns true if the answer may lack events of this site, because it is stale or its input is incomplete. */
+        /** Returns true if the answer may lack events of this site. A retired site saves no new ones, so only its earlier ones count. */
         public boolean lacksEvents() {
-            return state != SiteState.RETIRED
-                    && (stale
-                            || laggingSenders > 0
-                            || clockOffsetMs != null
-                            || Boolean.TRUE.equals(forked)
-                            || gapFirst != null);
+            boolean lacksEarlierEvents = gapFirst != null || lostBefore != null || Boolean.TRUE.equals(forked);
+            return lacksEarlierEvents
+                    || (state != SiteState.RETIRED && (stale || laggingSenders > 0 || clockOffsetMs != null));
         }
 
         /** Creates a site's part with only the fields of release 0.4. */

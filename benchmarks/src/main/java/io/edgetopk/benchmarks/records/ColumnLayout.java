@@ -9,6 +9,7 @@ import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.records.RecordReader;
 import io.edgetopk.site.storage.StoreSettings;
 import io.edgetopk.site.storage.disk.Disk;
@@ -16,6 +17,7 @@ import io.edgetopk.site.storage.disk.FileDisk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.retained.FieldBuffer;
+import io.edgetopk.site.storage.retained.MistimedRecords;
 import io.edgetopk.site.storage.retained.RetainedBatch;
 import io.edgetopk.site.storage.retained.RetainedRecords;
 import io.edgetopk.site.storage.table.KeyHasher;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +55,7 @@ final class ColumnLayout implements Layout {
                 StoreSettings.forMemoryLimit(StoreSettings.DEFAULT_MEMORY_LIMIT_BYTES)
                         .getQueryTableBytes(),
                 catalog,
-                () -> new RetainedRecords.LogEnd(watermark, latestTimeMs));
+                () -> new RetainedRecords.LogEnd(watermark, latestTimeMs, MistimedRecords.NONE));
     }
 
     @Override
@@ -76,7 +79,7 @@ final class ColumnLayout implements Layout {
             watermark += indexes.length;
             latestTimeMs = timeMs;
         }
-        records.maintain(timeMs, 0, false);
+        records.maintain(new SiteTime(timeMs, OptionalLong.of(timeMs), true, 0), 0, false);
     }
 
     @Override

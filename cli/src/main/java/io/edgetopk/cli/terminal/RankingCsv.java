@@ -24,16 +24,17 @@ public final class RankingCsv {
 
     /** Returns the rows under {@link #HEADER}. A key that a spreadsheet would evaluate gets a leading apostrophe. */
     public static List<String> formatRows(String rankingName, String unit, TopK.Scope scope, TopK answer) {
-        String start = RankingText.findPeriodStart(answer).map(Object::toString).orElse("");
+        String start = RankingText.findPeriodStart(answer, answer.sumSites().windowStart())
+                .map(Object::toString)
+                .orElse("");
         return formatRows(rankingName, unit, scope, answer, start + "," + answer.asOf(), getStatusName(scope, answer));
     }
 
     /** The status of a period's final answer is {@code final}. Any other ends where its events end. */
     public static List<String> formatRows(String rankingName, String unit, PeriodAnswer period) {
         TopK answer = period.answer();
-        Instant countedFrom = answer.findStartTime();
         Instant start =
-                countedFrom != null && countedFrom.isAfter(period.periodStart()) ? countedFrom : period.periodStart();
+                RankingText.findPeriodStart(answer, period.periodStart()).orElseThrow();
         Instant end = answer.asOf().isBefore(period.periodEnd()) ? answer.asOf() : period.periodEnd();
         TopK.Scope scope = Objects.requireNonNullElse(answer.scope(), TopK.Scope.ALL);
         return formatRows(

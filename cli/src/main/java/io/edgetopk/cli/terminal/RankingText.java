@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Formats an answer as plain text. */
 public final class RankingText {
@@ -143,11 +144,27 @@ public final class RankingText {
         return "version " + answer.version() + " as of " + answer.asOf().truncatedTo(ChronoUnit.SECONDS);
     }
 
-    /** Returns the time from which every site's events count: the ranking's start, or the latest start of a window. */
-    static Optional<Instant> findPeriodStart(TopK answer) {
-        return Stream.of(answer.findStartTime(), answer.sumSites().windowStart())
+    /**
+     * Returns the time from which every site's events count. A ranking that is younger than {@code windowStart} counts late events from
+     * there on, but starts only at its creation or backfill if it leaves out events that were saved before.
+     */
+    static Optional<Instant> findPeriodStart(TopK answer, @Nullable Instant windowStart) {
+        boolean coversWholeLogs = answer.sumSites().maxFirst() == 1
+                && answer.countSites(SiteCondition.RETIRED) == 0
+                && answer.sites().stream().allMatch(site -> site.generation() == 1);
+        return Stream.of(windowStart != null && coversWholeLogs ? null : answer.findStartTime(), windowStart)
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder());
+    }
+
+    private static String formatStart(TopK answer) {
+        Instant windowStart = answer.sumSites().windowStart();
+        return findPeriodStart(answer, windowStart)
+                .map(start -> " since " + start.truncatedTo(ChronoUnit.SECONDS)
+                        + (windowStart != null && windowStart.isBefore(start)
+                                ? ", with later arrivals dated from " + windowStart
+                                : ""))
+                .orElse("");
     }
 
     /** Returns the scope, the total with its start time, and the share that the listed keys have in it. */
@@ -165,9 +182,7 @@ public final class RankingText {
                 (answer.scope() == null ? "" : "scope " + answer.scope().name().toLowerCase(Locale.ROOT) + ", ")
                         + "total " + formatCount(answer.total())
                         + (weightField == null ? "" : " " + TerminalText.escape(weightField))
-                        + findPeriodStart(answer)
-                                .map(start -> " since " + start.truncatedTo(ChronoUnit.SECONDS))
-                                .orElse("")
+                        + formatStart(answer)
                         + (keyCount == 0
                                 ? ""
                                 : "; the top " + keyCount + (keyCount == 1 ? " has " : " have ") + formatShare(share)));
@@ -232,9 +247,7 @@ public final class RankingText {
     static List<String> listMissingSites(TopK answer) {
         return Stream.concat(
                         answer.excludedSites().stream(),
-                        answer.sites().stream()
-                                .filter(site -> site.lacksEvents() || site.lostBefore() != null)
-                                .map(TopK.Site::id))
+                        answer.sites().stream().filter(TopK.Site::lacksEvents).map(TopK.Site::id))
                 .distinct()
                 .toList();
     }

@@ -182,14 +182,17 @@ public final class PeriodHistory {
             List<String> awaitedIds = oldest.map(PeriodProof::awaitedSiteIds)
                     .filter(ids -> !ids.isEmpty() && (hasGraceEnded || own.isPresent()))
                     .orElseGet(() -> state.listActiveSites(ranking));
-            if (own.isPresent() && awaitedIds.isEmpty()) {
-                return Futures.failAsUnavailable("the period's final answer is being decided and copied");
-            }
             return findFirst(
                             CompletableFuture.completedFuture(own.map(proof -> AnswerConverter.convertAnswer(
                                     proof.answer(), proof.createdAtMs(), proof.countedFromMs()))),
                             this::findLastView)
-                    .thenApply(view -> view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds)));
+                    .thenCompose(view -> view.isPresent() && awaitedIds.isEmpty()
+                            ? Futures.failAsUnavailable(
+                                    own.isPresent()
+                                            ? "the period's final answer is being decided and copied"
+                                            : "the period is still open, and the ranking has no active site")
+                            : CompletableFuture.completedFuture(
+                                    view.map(answer -> new PeriodAnswer(answer, start, end, false, awaitedIds))));
         }
 
         /**
