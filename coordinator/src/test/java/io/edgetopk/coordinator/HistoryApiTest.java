@@ -109,11 +109,9 @@ class HistoryApiTest {
 
     @Test
     void openPeriodWithoutAnActiveSiteHasNoAnswerYet() throws Exception {
-        Instant start = Instant.now().truncatedTo(ChronoUnit.HOURS).minus(Duration.ofHours(5));
-        ZoneOffset zone = ZoneOffset.ofHours(
-                Math.floorMod(12 - start.atOffset(ZoneOffset.UTC).getHour(), 24) - 12);
-        String definition = Json.MAPPER.writeValueAsString(Map.of("window", "day", "time_zone", zone.getId()));
-        cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/utc", definition);
+        cluster.sendCommand("c1", "PUT", "/v1/admin/rankings/utc", "{\"window\": \"hour\"}");
+        // The replica's own samples, which have no site, cannot reach this period.
+        Instant start = Instant.now().truncatedTo(ChronoUnit.HOURS).plus(Duration.ofHours(5));
         storeSamples(start, start.plus(Duration.ofHours(1)));
 
         HttpResponse<String> response = TestCoordinators.HTTP.send(
