@@ -1,5 +1,6 @@
 package io.edgetopk.site;
 
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.local.LocalRankings;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreStatistics;
@@ -19,6 +20,7 @@ final class SiteWriter {
     private final IngestQueue queue;
     private final SiteProtocolDriver driver;
     private final WindowExpiry expiry;
+    private final SenderSaver senderSaver;
     private final LocalRankings localRankings;
     private final WakeupSignal wakeup;
     private long nextMaintenanceMs;
@@ -33,9 +35,11 @@ final class SiteWriter {
             IngestQueue queue,
             SiteProtocolDriver driver,
             WindowExpiry expiry,
+            SenderSaver senderSaver,
             LocalRankings localRankings,
             WakeupSignal wakeup) {
         this.expiry = expiry;
+        this.senderSaver = senderSaver;
         this.localRankings = localRankings;
         driver.setBuildListener(localRankings::handleBuilt);
         this.store = store;
@@ -63,8 +67,9 @@ final class SiteWriter {
             driver.setReportsPaused(!committer.canReport());
             committer.takeConfirmationRequest().ifPresent(this::requestConfirmation);
             driver.handlePendingEvents();
-            expiry.advanceWindows(getNowMs());
-            localRankings.runDueWork(store, !driver.usesCuts() && committer.canReport());
+            SiteTime time = driver.peekTime();
+            expiry.advanceWindows(time, getNowMs());
+            localRankings.runDueWork(store, time, !driver.usesCuts() && committer.canReport());
             queue.setProjections(store.getProjections());
             queue.setRefusal(driver.getIngestRefusal().or(committer::getRefusal));
             committer.getRefusal().ifPresent(reason -> queue.refuseWaiting(store, reason));
@@ -119,7 +124,8 @@ final class SiteWriter {
     private void maintainStore() {
         store.maintain();
         if (getNowMs() >= nextRetentionMs) { // A store without capacity is maintained far more often.
-            store.maintainRetainedRecords(driver.peekEventTimeMs());
+            store.maintainRetainedRecords(driver.peekTime());
+            senderSaver.saveChanges();
             nextRetentionMs = getNowMs() + MAINTENANCE_INTERVAL_MS;
         }
         statistics = store.getStatistics();
