@@ -35,7 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pins the formats on disk. Release 0.1.0 wrote {@code format-1}, 0.2.0 {@code format-2}, 0.3.0 and 0.4.0
- * {@code format-3}, and 0.5.0 {@code format-4}. If {@link #version5IsUnchanged} fails after a release, raise the format version, and keep {@code format-5} as it is.
+ * {@code format-3}, and 0.5.0 {@code format-4}. If {@link #version5IsUnchanged} fails after a release, raise the format version, and keep
+ * {@code format-5} as it is.
  */
 final class FormatTest {
     private static final String RUN_NAME = "run-0000000000000000-0000000000000001";
@@ -201,6 +202,9 @@ final class FormatTest {
             }
             if (batchIndex == 9) {
                 mergeLog(fixture);
+            }
+            if (batchIndex % 7 == 0) {
+                fixture.commitSenders(new SenderIdentity("id", "edge1:/a", "p" + batchIndex));
             }
             if (batchIndex < 13) {
                 fixture.finishTasks();
