@@ -17,8 +17,18 @@ final class TransposedDeltas {
     /** One offset for this many ids keeps the index small, and their counts still share a cache line. */
     private static final int IDS_PER_OFFSET = 4;
 
-    private final ByteWriter bytes = new ByteWriter();
+    /** A page ends after 256 KiB. The collector moves no large array, so one for all could fail in a half-empty heap. */
+    private static final int PAGE_SHIFT = 18;
+
+    /** A buffer of {@link #block} that has grown beyond this is not reused. */
+    private static final int MAX_REUSED_BYTES = 1024;
+
+    private final List<byte[]> pages = new ArrayList<>();
+    private final ByteWriter openPage = new ByteWriter();
+
+    /** The index of a page in the high bits, and an offset in it in the low {@link #PAGE_SHIFT}. */
     private final int[] offsets;
+
     private final List<Delta.@Nullable Builder> retained = new ArrayList<>();
     private final int[] retainedIds;
     private final SpilledIds spilledIds;
@@ -44,14 +54,6 @@ final class TransposedDeltas {
         retainedIds = spill.retainedIds();
         int keyCount = spill.keys().getKeyCount();
         offsets = new int[spilledIds.getCount() / IDS_PER_OFFSET + 1];
-        // Growing by steps would leave several times the size as garbage in the old generation.
-        bytes.ensureCapacity(Math.toIntExact(spilledIds.getCount()
-                + 1
-                + rankings.stream()
-                        .flatMap(ranking -> ranking.getParts().stream())
-                        .mapToLong(part -> Delta.sumBytes(part.deltas()))
-                        .sum()));
-
         block = new ByteWriter[Math.min(spilledIds.getCount(), DeltaMerger.BLOCK_SIZE)];
         Arrays.setAll(block, index -> new ByteWriter());
         rankings.forEach(ranking -> sources.add(new Source(ranking)));
@@ -62,6 +64,7 @@ final class TransposedDeltas {
             }
             appendBlock(spilledIds.getIndex(Math.min(keyCount, startId + DeltaMerger.BLOCK_SIZE)));
         }
+        endPage();
     }
 
     /** Returns, for each part, the counts of the retained keys under their ids in the next table, or null for none. */
@@ -83,7 +86,9 @@ final class TransposedDeltas {
     void prefetchPairs(int[] ids) {
         int sum = 0;
         for (int id : ids) {
-            sum += bytes.getBytes()[offsets[spilledIds.getIndex(id) / IDS_PER_OFFSET]];
+            int offset = offsets[spilledIds.getIndex(id) / IDS_PER_OFFSET];
+            byte[] page = pages.get(offset >>> PAGE_SHIFT);
+            sum += page[getOffsetInPage(offset)];
         }
         prefetchSum = sum;
     }
@@ -92,7 +97,8 @@ final class TransposedDeltas {
     long[] readPairs(int id) {
         int index = spilledIds.getIndex(id);
         int offset = offsets[index / IDS_PER_OFFSET];
-        var input = new ByteReader(bytes.getBytes(), offset, bytes.getSize() - offset);
+        byte[] page = pages.get(offset >>> PAGE_SHIFT);
+        var input = new ByteReader(page, getOffsetInPage(offset), page.length - getOffsetInPage(offset));
         for (int skipped = 0; skipped < index % IDS_PER_OFFSET; skipped++) {
             input.skip(input.readVarintAsInt());
         }
@@ -108,14 +114,29 @@ final class TransposedDeltas {
     private void appendBlock(int blockEnd) {
         for (int index = blockStart; index < blockEnd; index++) {
             if (index % IDS_PER_OFFSET == 0) {
-                offsets[index / IDS_PER_OFFSET] = bytes.getSize();
+                if (openPage.getSize() >= 1 << PAGE_SHIFT) {
+                    endPage();
+                }
+                offsets[index / IDS_PER_OFFSET] = Math.multiplyExact(pages.size(), 1 << PAGE_SHIFT) + openPage.getSize();
             }
             ByteWriter encoded = block[index - blockStart];
-            bytes.writeVarint(encoded.getSize());
-            bytes.writeBytes(encoded.getBytes(), 0, encoded.getSize());
+            openPage.writeVarint(encoded.getSize());
+            openPage.writeBytes(encoded.getBytes(), 0, encoded.getSize());
+            if (encoded.getSize() > MAX_REUSED_BYTES) {
+                block[index - blockStart] = new ByteWriter();
+            }
             encoded.clear();
         }
         blockStart = blockEnd;
+    }
+
+    private void endPage() {
+        pages.add(openPage.toByteArray());
+        openPage.clear();
+    }
+
+    private static int getOffsetInPage(int offset) {
+        return offset & ((1 << PAGE_SHIFT) - 1);
     }
 
     /** Reads the parts of one ranking. */
