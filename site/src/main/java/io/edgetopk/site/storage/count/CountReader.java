@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.run.RunSet;
@@ -59,9 +60,9 @@ final class CountReader {
     private int failureCount;
 
     /** The most keys in one call of {@link #getTrackedCounts}, at the latest cut and at the one before. */
-    private int trackedKeyCount;
+    private KeyLimit trackedKeys = KeyLimit.ZERO;
 
-    private int previousTrackedKeyCount;
+    private KeyLimit previousTrackedKeys = KeyLimit.ZERO;
 
     CountReader(CountContext context, Supplier<CountView> viewOpener, RunSet runs, IntSupplier k) {
         this.k = k;
@@ -75,7 +76,7 @@ final class CountReader {
         return runExclusively(() -> {
             coldCounts.ensureCapacity(keys);
             long[] counts = getCounts(cut, keys);
-            trackedKeyCount = Math.max(trackedKeyCount, keys.size());
+            trackedKeys = trackedKeys.max(KeyLimit.measureKeys(keys));
             return counts;
         });
     }
@@ -193,9 +194,13 @@ final class CountReader {
     }
 
     /** Returns how many keys a search may keep for later ones. It lets the tracked keys grow by a quarter, whatever the other rankings take. */
-    private int getMaxKeptKeys() {
-        long neededCount = Math.max(2L * k.getAsInt(), 5L * Math.max(trackedKeyCount, previousTrackedKeyCount) / 4);
-        return (int) Math.min(Integer.MAX_VALUE, neededCount + context.shares().getMaxExtraKeys());
+    private KeyLimit getMaxKeptKeys() {
+        KeyLimit tracked = trackedKeys.max(previousTrackedKeys);
+        long extraCount = context.shares().getMaxExtraKeys();
+        long neededCount = Math.max(2L * k.getAsInt(), 5L * tracked.keyCount() / 4);
+        return new KeyLimit(
+                (int) Math.min(Integer.MAX_VALUE, neededCount + extraCount),
+                5 * tracked.keyBytes() / 4 + Limits.BYTES_PER_UNIT * extraCount + Key.MAX_LENGTH);
     }
 
     private Cut.LargestKeys repeatWithLookups(
@@ -258,8 +263,8 @@ final class CountReader {
                 scope = view.scope();
                 grownEntryCount = 0;
                 failureCount = 0;
-                previousTrackedKeyCount = trackedKeyCount;
-                trackedKeyCount = 0;
+                previousTrackedKeys = trackedKeys;
+                trackedKeys = KeyLimit.ZERO;
             }
             for (TableCounts.Update update : view.updates()) {
                 if (update.startsFromZero() || !update.changes().isEmpty()) {

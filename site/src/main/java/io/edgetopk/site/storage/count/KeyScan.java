@@ -35,12 +35,10 @@ final class KeyScan {
     /** The most keys that a query examines besides those that it returns. */
     static final int MAX_EXTRA_KEYS = 8192;
 
-    private static final int BYTES_PER_EXTRA_KEY = 128;
-
     private static final long HASH_COUNT = 1L << Integer.SIZE;
 
     private final CutScope scope;
-    private final int extraKeyCount;
+    private final KeyLimit maxKeptKeys;
     private final long growthEpoch;
     private final long spilledMaxSum;
     private final long runEntryCount;
@@ -59,6 +57,8 @@ final class KeyScan {
     /** The keys that have grown since the scan began, or null if they are too many. */
     private @Nullable Set<Key> grownKeys = new LinkedHashSet<>();
 
+    private long grownKeyBytes;
+
     // The results, by descending count.
     private Map<Key, Long> counts = Map.of();
     private Map<Key, Long> coldCounts = Map.of();
@@ -67,8 +67,8 @@ final class KeyScan {
     private boolean hasUsefulColdBound;
 
     /** Records more than {@code query} needs, because its threshold may fall and its limit may rise, but at most {@code maxKeptKeys}. */
-    KeyScan(CountView view, KeySelection.Query query, int maxKeptKeys) {
-        extraKeyCount = Math.min(MAX_EXTRA_KEYS, maxKeptKeys);
+    KeyScan(CountView view, KeySelection.Query query, KeyLimit maxKeptKeys) {
+        this.maxKeptKeys = maxKeptKeys;
         scope = view.scope();
         growthEpoch = view.growthEpoch();
         spilledMaxSum = view.spilledMaxSum();
@@ -81,8 +81,8 @@ final class KeyScan {
         recordedThreshold = query.threshold() / 4;
         var recorded = new KeySelection.Query(
                 recordedThreshold,
-                (int) Math.min(maxKeptKeys, 2L * query.limit() + MAX_EXTRA_KEYS),
-                2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (long) BYTES_PER_EXTRA_KEY * extraKeyCount);
+                (int) Math.min(maxKeptKeys.keyCount(), 2L * query.limit() + MAX_EXTRA_KEYS),
+                Math.min(maxKeptKeys.keyBytes(), 2 * Math.min(query.maxKeyBytes(), Integer.MAX_VALUE) + (1 << 20)));
         largest = new KeySelection(recorded);
         largestCold = new CountBuckets(recorded);
         askedCounts = new LargestIds(query.limit(), query.threshold());
@@ -122,12 +122,17 @@ final class KeyScan {
             if (grownKeys == null || change.sign() < 0) {
                 continue;
             }
-            if (grownKeys.size() + change.delta().getEntryCount() > extraKeyCount) {
+            if (grownKeys.size() + change.delta().getEntryCount() > Math.min(MAX_EXTRA_KEYS, maxKeptKeys.keyCount())) {
                 grownKeys = null;
                 return;
             }
             for (var cursor = change.delta().openCursor(); cursor.getId() != Delta.Cursor.END; cursor.advance()) {
-                grownKeys.add(update.table().getKey(cursor.getId()));
+                Key key = update.table().getKey(cursor.getId());
+                grownKeyBytes += grownKeys.add(key) ? key.getLength() : 0;
+                if (grownKeyBytes > maxKeptKeys.keyBytes()) {
+                    grownKeys = null;
+                    return;
+                }
             }
         }
     }

@@ -33,6 +33,9 @@ final class LargeColdKeys {
     /** The selections of a ranking's reports alternate with those of its local readers, which have another threshold. */
     private Map<RunHash, List<Key>> previousKeys = Map.of();
 
+    /** How many hashes a selection can have within its bytes, as the lengths of earlier keys suggest. */
+    private int fittingHashCount = MAX_HASH_COUNT;
+
     /** Returns the bounds on each key's count in all runs of {@code view}. */
     LargeCounts getBounds(CountView view) {
         if (!view.runs().equals(summedRuns)) {
@@ -46,24 +49,41 @@ final class LargeColdKeys {
     }
 
     /** Divides what the unlisted keys leave of {@code threshold} evenly between the runs and the tables. Needs no table. */
-    Selection selectKeys(CountView view, long threshold, int maxKeyCount) throws IOException {
+    Selection selectKeys(CountView view, long threshold, KeyLimit limit) throws IOException {
         LargeCounts bounds = getBounds(view);
-        LargeCounts largest = bounds.retainLargest(
-                (bounds.getUnlistedBound() + threshold) / 2, Math.min(MAX_HASH_COUNT, maxKeyCount));
+        int maxCount = Math.min(Math.min(MAX_HASH_COUNT, limit.keyCount()), fittingHashCount);
+        LargeCounts largest = bounds.retainLargest((bounds.getUnlistedBound() + threshold) / 2, maxCount);
         Map<RunHash, List<Key>> olderKeys = previousKeys;
         previousKeys = selectedKeys;
         selectedKeys = new HashMap<>();
         List<Key> keys = new ArrayList<>();
-        for (int hash : largest.getHashes()) {
+        long keyBytes = 0;
+        int[] hashes = largest.getHashes();
+        for (int index = 0; index < hashes.length; index++) {
+            int hash = hashes[index];
             for (Run run : view.runs()) {
                 if (run.getLargeCounts().getBound(hash) > run.getLargeCounts().getUnlistedBound()) {
                     var source = new RunHash(run, hash);
                     List<Key> found = previousKeys.getOrDefault(source, olderKeys.get(source));
                     found = found == null ? readLargeKeys(run, hash) : found;
+                    // A key that is large in many runs is kept once.
+                    int start = keys.size() - found.size();
+                    if (start >= 0 && keys.subList(start, keys.size()).equals(found)) {
+                        found = List.copyOf(keys.subList(start, keys.size()));
+                    } else {
+                        keys.addAll(found);
+                        keyBytes += KeyLimit.measureKeys(found).keyBytes();
+                    }
                     selectedKeys.put(source, found);
-                    keys.addAll(found);
                 }
             }
+            if (keyBytes > limit.keyBytes()) {
+                fittingHashCount = 3 * index / 4;
+                return selectKeys(view, threshold, limit);
+            }
+        }
+        if (keyBytes < limit.keyBytes() / 4) {
+            fittingHashCount = Math.min(MAX_HASH_COUNT, 2 * fittingHashCount + 1);
         }
         return new Selection(keys, largest.getUnlistedBound(), view.spilledMaxSum());
     }

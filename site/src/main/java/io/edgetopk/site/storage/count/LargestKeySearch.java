@@ -33,6 +33,7 @@ final class LargestKeySearch {
     private final KeySelection.Query query;
     private final LargeColdKeys.Selection largeColdKeys;
     private final int extraKeyCount;
+    private final long extraKeyBytes;
     private final boolean isScanRunning;
     private final Map<Key, Long> lookedUpCounts = new HashMap<>();
     private final Set<Key> missingKeys = new LinkedHashSet<>();
@@ -45,8 +46,12 @@ final class LargestKeySearch {
     private boolean isBoundTooHigh;
 
     LargestKeySearch(
-            KeySelection.Query query, LargeColdKeys.Selection largeColdKeys, int maxKeptKeys, boolean isScanRunning) {
-        extraKeyCount = Math.min(KeyScan.MAX_EXTRA_KEYS, maxKeptKeys);
+            KeySelection.Query query,
+            LargeColdKeys.Selection largeColdKeys,
+            KeyLimit maxKeptKeys,
+            boolean isScanRunning) {
+        extraKeyCount = Math.min(KeyScan.MAX_EXTRA_KEYS, maxKeptKeys.keyCount());
+        extraKeyBytes = Math.min(ColdCountCache.SPARE_BYTES, maxKeptKeys.keyBytes());
         this.query = query;
         this.largeColdKeys = largeColdKeys;
         this.isScanRunning = isScanRunning;
@@ -185,8 +190,7 @@ final class LargestKeySearch {
         int keyReadCount = known.estimateReadCount(key);
         if (keyReadCount == 0) {
             return true;
-        } else if (readCount + keyReadCount > maxReadCount
-                || readKeyBytes - ColdCountCache.SPARE_BYTES > query.maxKeyBytes()) {
+        } else if (readCount + keyReadCount > maxReadCount || readKeyBytes - extraKeyBytes > query.maxKeyBytes()) {
             return false;
         }
         readCount += keyReadCount;

@@ -117,7 +117,8 @@ final class TransposedDeltas {
                 if (openPage.getSize() >= 1 << PAGE_SHIFT) {
                     endPage();
                 }
-                offsets[index / IDS_PER_OFFSET] = Math.multiplyExact(pages.size(), 1 << PAGE_SHIFT) + openPage.getSize();
+                offsets[index / IDS_PER_OFFSET] =
+                        Math.multiplyExact(pages.size(), 1 << PAGE_SHIFT) + openPage.getSize();
             }
             ByteWriter encoded = block[index - blockStart];
             openPage.writeVarint(encoded.getSize());
