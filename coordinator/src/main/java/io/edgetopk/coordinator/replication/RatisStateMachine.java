@@ -100,7 +100,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
-        storage.readLatest().ifPresent(this::restoreSnapshot);
+        storage.readLatest(this::restoreSnapshot);
     }
 
     /** Ratis calls this when it has received a whole snapshot, before it replaces the current one. */
@@ -123,7 +123,7 @@ final class RatisStateMachine extends BaseStateMachine {
     public void reinitialize() throws IOException {
         try {
             storage.syncInstalled();
-            storage.readLatest().ifPresent(this::restoreSnapshot);
+            storage.readLatest(this::restoreSnapshot);
         } catch (IOException | RuntimeException | Error e) {
             delegate.handleFatalError(new IOException("cannot load the leader's snapshot", e));
             throw e;

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.protocol.codec.ByteSource;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -22,7 +23,8 @@ public interface ReplicatedStateMachine {
     /** Fixes the current state, as consecutive chunks. Another thread consumes them, and so encodes them, while commands are applied. */
     Stream<byte[]> captureSnapshot();
 
-    void restoreSnapshot(long logIndex, byte[] snapshot);
+    /** {@code snapshot} can be larger than the heap, and is readable only during the call. */
+    void restoreSnapshot(long logIndex, ByteSource snapshot);
 
     /** Returns the command of a barrier. */
     byte[] createBarrierCommand(RecoveryState recoveryState);

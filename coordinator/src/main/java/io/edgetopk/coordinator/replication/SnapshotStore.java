@@ -1,5 +1,8 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.protocol.codec.ByteSource;
+import java.io.RandomAccessFile;
+import java.util.function.Consumer;
 import io.edgetopk.files.Directories;
 import java.io.DataInputStream;
 import java.io.File;
@@ -46,8 +49,25 @@ final class SnapshotStore extends SimpleStateMachineStorage {
     private static final int HEADER_BYTES = 1 + Long.BYTES;
 
     /** The state after {@code lastEntry}, in the log that began at {@code originEpochMs}. */
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Snapshot(TermIndex lastEntry, long originEpochMs, byte[] state) {}
+    record Snapshot(TermIndex lastEntry, long originEpochMs, ByteSource state) {}
+
+    /** The state in an open snapshot file. */
+    private record FileSource(RandomAccessFile file, long length) implements ByteSource {
+        @Override
+        public long getLength() {
+            return length;
+        }
+
+        @Override
+        public void readBytes(long offset, byte[] target, int targetStart, int byteCount) {
+            try {
+                file.seek(HEADER_BYTES + offset);
+                file.readFully(target, targetStart, byteCount);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read the snapshot", e);
+            }
+        }
+    }
 
     /** What a snapshot took, without its sync. */
     record Cost(long byteCount, long durationNanos) {}
@@ -94,23 +114,21 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         }
     }
 
-    /** Reads the latest snapshot, and throws if its checksum is wrong. */
-    Optional<Snapshot> readLatest() throws IOException {
+    /** Passes the latest snapshot to {@code reader}, if there is one. Throws if its checksum is wrong. */
+    void readLatest(Consumer<Snapshot> reader) throws IOException {
         SingleFileSnapshotInfo info = loadLatestSnapshot();
         if (info == null) {
-            return Optional.empty();
+            return;
         }
         Path file = info.getFile().getPath();
         MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
-        try (var input = new DataInputStream(new FileInputStream(file.toFile()))) {
+        try (var input = new RandomAccessFile(file.toFile(), "r")) {
             byte version = input.readByte();
             if (version != FORMAT_VERSION) {
                 throw new IOException(file + " has format version=" + version + ", expected " + FORMAT_VERSION);
             }
             long originEpochMs = input.readLong();
-            var state = new byte[Math.toIntExact(Files.size(file) - HEADER_BYTES)];
-            input.readFully(state);
-            return Optional.of(new Snapshot(info.getTermIndex(), originEpochMs, state));
+            reader.accept(new Snapshot(info.getTermIndex(), originEpochMs, new FileSource(input, input.length() - HEADER_BYTES)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.state;
 
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
@@ -179,11 +180,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public Stream<byte[]> captureSnapshot() {
         Stream<byte[]> protocolChunks = callAndWait(protocol::captureSnapshot);
         AppliedState state = recentStates.getLatest();
-        return Stream.concat(Stream.of(state).map(TrendSnapshot::encodeTrends), protocolChunks);
+        return Stream.concat(Stream.of(state).mapMulti(TrendSnapshot::encodeTrends), protocolChunks);
     }
 
     @Override
-    public void restoreSnapshot(long logIndex, byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, ByteSource snapshot) {
         callAndWait(() -> {
             TrendSnapshot decoded = TrendSnapshot.decodeSnapshot(snapshot);
             protocol.restoreSnapshot(decoded.protocolSnapshot());

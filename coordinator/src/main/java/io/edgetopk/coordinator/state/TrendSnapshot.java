@@ -1,5 +1,8 @@
 package io.edgetopk.coordinator.state;
 
+import io.edgetopk.protocol.codec.ByteSource;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
@@ -20,37 +23,48 @@ import java.util.Map;
  *
  * @param trends by the ranking's name
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared.
-public record TrendSnapshot(Map<String, RankingTrend> trends, byte[] protocolSnapshot) {
+public record TrendSnapshot(Map<String, RankingTrend> trends, BitReader protocolSnapshot) {
 
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-    /** Returns the bytes that precede the protocol's snapshot. */
-    static byte[] encodeTrends(AppliedState state) {
+    /** Passes the bytes that precede the protocol's snapshot to {@code sink}, in chunks. A first pass only measures them. */
+    static void encodeTrends(AppliedState state, Consumer<byte[]> sink) {
+        var length = new AtomicLong();
+        encodeBody(state, chunk -> length.addAndGet(chunk.length));
+        sink.accept(ByteBuffer.allocate(HEADER_BYTES)
+                .put((byte) 0)
+                .putInt(Math.toIntExact(length.get()))
+                .array());
+        encodeBody(state, sink);
+    }
+
+    /** Returns where the protocol's snapshot starts. */
+    public static long findProtocolOffset(ByteSource snapshot) {
+        ByteBuffer header = ByteBuffer.wrap(snapshot.readBytes(0, HEADER_BYTES));
+        return header.get() == 0 ? (long) HEADER_BYTES + header.getInt() : 0;
+    }
+
+    /** The result's reader continues with the protocol's snapshot, whose keys are then those of the trends. */
+    static TrendSnapshot decodeSnapshot(ByteSource snapshot) {
+        var reader = new BitReader(snapshot);
+        Map<String, RankingTrend> trends = new HashMap<>();
+        if (findProtocolOffset(snapshot) > 0) {
+            reader.readBits(HEADER_BYTES * Byte.SIZE);
+            reader.readList(() -> Map.entry(reader.readString(), new RankingTrend(readSamples(reader))))
+                    .forEach(entry -> trends.put(entry.getKey(), entry.getValue()));
+            reader.skipToByteBoundary();
+        }
+        return new TrendSnapshot(trends, reader);
+    }
+
+    private static void encodeBody(AppliedState state, Consumer<byte[]> sink) {
         var writer = new BitWriter();
+        writer.setChunkSink(sink);
         writer.writeList(state.rankings().values(), ranking -> {
             writer.writeString(ranking.name());
             writeSamples(writer, ranking.trend().getSamples());
         });
-        byte[] body = writer.toByteArray();
-        return ByteBuffer.allocate(HEADER_BYTES + body.length)
-                .put((byte) 0)
-                .putInt(body.length)
-                .put(body)
-                .array();
-    }
-
-    public static TrendSnapshot decodeSnapshot(byte[] snapshot) {
-        if (snapshot[0] != 0) {
-            return new TrendSnapshot(Map.of(), snapshot);
-        }
-        int end = HEADER_BYTES + ByteBuffer.wrap(snapshot).getInt(1);
-        var reader = new BitReader(Arrays.copyOfRange(snapshot, HEADER_BYTES, end));
-        Map<String, RankingTrend> trends = new HashMap<>();
-        reader.readList(() -> Map.entry(reader.readString(), new RankingTrend(readSamples(reader))))
-                .forEach(entry -> trends.put(entry.getKey(), entry.getValue()));
-        reader.checkEnd();
-        return new TrendSnapshot(trends, Arrays.copyOfRange(snapshot, end, snapshot.length));
+        sink.accept(writer.toByteArray());
     }
 
     private static void writeSamples(BitWriter writer, List<RankingTrend.Sample> samples) {

@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.replication;
 
+import io.edgetopk.protocol.codec.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -44,10 +45,10 @@ final class ListStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public void restoreSnapshot(long logIndex, byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, ByteSource snapshot) {
         restoreListener.run();
         values.clear();
-        values.addAll(new String(snapshot, UTF_8).lines().toList());
+        values.addAll(new String(snapshot.toByteArray(), UTF_8).lines().toList());
         isRestored = true;
     }
 

@@ -1,5 +1,7 @@
 package io.edgetopk.protocol.codec;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.FormatVersion;
@@ -12,12 +14,33 @@ import java.util.function.Supplier;
 
 /** Reads what {@link BitWriter} wrote. Every method throws {@link MalformedDataException} on invalid input. */
 public final class BitReader {
-    private final byte[] buffer;
+    private static final int WINDOW_BYTES = 1 << 16;
+
+    /** All data, or with a {@link #source} the part of it that is being read. */
+    private byte[] buffer;
+
     private long position;
     private int formatVersion = FormatVersion.LATEST;
+    private final @Nullable ByteSource source;
+
+    /** The bytes of the source after {@link #buffer}. */
+    private long unloadedByteCount;
+
+    /** The keys that have been read from the source. */
+    private final @Nullable ObjectOpenHashSet<Key> keys;
 
     public BitReader(byte[] buffer) {
         this.buffer = buffer;
+        source = null;
+        keys = null;
+    }
+
+    /** Reads large data, such as a snapshot, in little more memory than its result: it holds one part at a time, and equal keys share one instance. */
+    public BitReader(ByteSource source) {
+        this.source = source;
+        buffer = new byte[0];
+        unloadedByteCount = source.getLength();
+        keys = new ObjectOpenHashSet<>();
     }
 
     /** Reads the version with which stored data starts. It applies to the rest of the data. */
@@ -31,8 +54,8 @@ public final class BitReader {
     }
 
     public long readBits(int width) {
-        if (width > getRemainingBits()) {
-            throw new MalformedDataException("data of " + buffer.length + " bytes is truncated");
+        if (width > getLoadedBits()) {
+            loadBits(width);
         }
         if (width > 0 && width <= BitWriter.MAX_WORD_WIDTH && hasWord()) {
             long bits = peekWord() >>> (Long.SIZE - width);
@@ -110,7 +133,7 @@ public final class BitReader {
 
     public byte[] readBytes() {
         long length = readUnsigned(5);
-        return readAligned((int) checkRange("byte count", length, 0, getRemainingBits() / Byte.SIZE));
+        return readAligned((int) checkRange("byte count", length, 0, Math.min(Integer.MAX_VALUE, getRemainingBits() / Byte.SIZE)));
     }
 
     /** Skips to a byte boundary and returns all remaining bytes. */
@@ -132,8 +155,9 @@ public final class BitReader {
         return createName(readBytes());
     }
 
-    private static Key createName(byte[] bytes) {
-        return Key.copyOf(bytes, 0, (int) checkRange("key length", bytes.length, 1, Key.MAX_LENGTH));
+    private Key createName(byte[] bytes) {
+        Key key = Key.copyOf(bytes, 0, (int) checkRange("key length", bytes.length, 1, Key.MAX_LENGTH));
+        return keys == null ? key : keys.addOrGet(key);
     }
 
     /** Reads a list whose elements each take at least one bit. */
@@ -160,7 +184,22 @@ public final class BitReader {
         checkRange("trailing byte count", getRemainingBits() / Byte.SIZE, 0, 0);
     }
 
+    /** Moves the buffer on in the source, so that it has the next {@code bitCount} bits. */
+    private void loadBits(long bitCount) {
+        if (source == null || bitCount > getRemainingBits()) {
+            throw new MalformedDataException(
+                    "data of " + (source == null ? buffer.length : source.getLength()) + " bytes is truncated");
+        }
+        long start = source.getLength() - unloadedByteCount - buffer.length + (position >>> 3);
+        buffer = source.readBytes(start, bitCount / Byte.SIZE + WINDOW_BYTES);
+        unloadedByteCount = source.getLength() - start - buffer.length;
+        position &= 7;
+    }
+
     private byte[] readAligned(int length) {
+        if ((long) length * Byte.SIZE > getLoadedBits()) {
+            loadBits((long) length * Byte.SIZE);
+        }
         int offset = (int) ((position + 7) >>> 3);
         position = (long) (offset + length) * Byte.SIZE;
         return Arrays.copyOfRange(buffer, offset, offset + length);
@@ -171,7 +210,7 @@ public final class BitReader {
     }
 
     private boolean hasWord() {
-        return getRemainingBits() >= Long.SIZE;
+        return getLoadedBits() >= Long.SIZE;
     }
 
     /** Returns the next bits, of which at least {@link BitWriter#MAX_WORD_WIDTH} are valid. */
@@ -180,6 +219,10 @@ public final class BitReader {
     }
 
     private long getRemainingBits() {
+        return getLoadedBits() + unloadedByteCount * Byte.SIZE;
+    }
+
+    private long getLoadedBits() {
         return (long) buffer.length * Byte.SIZE - position;
     }
 }

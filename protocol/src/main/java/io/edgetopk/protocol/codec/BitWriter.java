@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a bit stream, most significant bit first, for {@link BitReader}. Integers use exponential Golomb codes. */
 public final class BitWriter {
+    /**
+     * The JVM reaches no safepoint while it copies or hashes one array. With hundreds of megabytes of keys in one, all
+     * threads would stop for longer than the election timeout (journal/late-reports.md).
+     */
+    private static final int CHUNK_BYTES = 500_000;
+
     static final int MAX_UNARY_QUOTIENT = 6;
 
     static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -22,6 +28,7 @@ public final class BitWriter {
 
     private byte[] buffer = new byte[32];
     private long bitCount;
+    private @Nullable Consumer<byte[]> chunkSink;
     private long accountedBitCount;
 
     /** Writes the low {@code width} bits of {@code value}. */
@@ -133,6 +140,19 @@ public final class BitWriter {
             writeBits(key.getLocatorValue(), Integer.SIZE);
         } else {
             writeBytes(key.toByteArray());
+        }
+        passChunkIfFull();
+    }
+
+    /** Makes {@link #passChunkIfFull} and {@link #writeKey} pass the content to {@code sink} in chunks, so that it is never in memory as a whole. */
+    public void setChunkSink(Consumer<byte[]> sink) {
+        chunkSink = sink;
+    }
+
+    /** Has no effect without a sink, or within a byte. */
+    public void passChunkIfFull() {
+        if (chunkSink != null && getByteCount() > CHUNK_BYTES && getPaddingWidth() == 0) {
+            chunkSink.accept(takeBytes());
         }
     }
 
