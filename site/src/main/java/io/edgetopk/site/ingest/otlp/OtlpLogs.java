@@ -209,7 +209,7 @@ public final class OtlpLogs {
         }
         if (time != null) {
             record.put(TIME_FIELD, time.getBytes(UTF_8));
-            times.addTime(observedTime == null ? time : observedTime);
+            times.addTimes(time, observedTime);
         }
         return record;
     }

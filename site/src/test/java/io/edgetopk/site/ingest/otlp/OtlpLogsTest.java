@@ -98,6 +98,12 @@ class OtlpLogsTest {
             {"timeUnixNano":"1799402410123000000"},{"timeUnixNano":"1799402410123000000"}       | false
             {"timeUnixNano":"1799402410000000000"},{"timeUnixNano":"1799402411000000000"}       | false
             {"observedTimeUnixNano":"1799402410123000000","timeUnixNano":"1799402410122999808"} | false
+            {"observedTimeUnixNano":"1799402410123000000","timeUnixNano":"1799402410123000064"} | false
+            {"observedTimeUnixNano":"1799402410123000000","timeUnixNano":"1799402410122000000"} | false
+            {"observedTimeUnixNano":"1799402410123000000","timeUnixNano":"1799402410115345679"} | true
+            {"observedTimeUnixNano":"1799402410123000000","timeUnixNano":"x"}                   | false
+            {"observedTimeUnixNano":"9000000","timeUnixNano":"7000000"},{"observedTimeUnixNano":"9000000","timeUnixNano":"6999808"} | false
+            {"observedTimeUnixNano":"9000000","timeUnixNano":"7000000"},{"observedTimeUnixNano":"9000000","timeUnixNano":"8000000"} | true
             {},{"timeUnixNano":"0"}                                                             | false
             """)
     void requestIsUniqueIfItsTimesAreFineEnough(String records, boolean expected) {
