@@ -47,3 +47,21 @@ A partition is a stream whose offsets are Kafka's, named by the ids of the clust
 records go as one range, eight requests at a time. A partition is paused from its assignment, and after any refusal, until the site has stated
 its offset. So the group's assignment and committed offsets decide no count, except after a lost log: the commit's metadata has the last 60 checkpoints.
 Acknowledgements that no commit has recorded are sent again then, and count twice if the lost log had reported them.
+
+## Positions with leader epochs
+
+A broker that loses a partition's end gives its offsets to new records, under a later leader epoch. To count those, the position needs the epoch, saved atomically with the batch, and must still only advance.
+
+| Option | Outcome |
+|---|---|
+| The epoch in the group's commit | It is older than the site's offset after a crash, and gone after a reset of the offsets. The stream also could not go back, so reused offsets could only be flagged |
+| A stream for each epoch, and one that names the current epoch | No limit on either number, but two writes at each election, and a shipper of 0.5 in the same group would continue the old stream and count twice |
+| A shift that is added to the offsets, and grows at each truncation | The epoch is still needed to notice the truncation |
+| **Epoch and offset in the stream's 18 digits, epoch first** | Chosen. Old streams are the lowest range, so they need no migration, and an old shipper sees an offset that it cannot reach. A partition beyond 48,998 epochs or 10^13 offsets continues with offsets alone |
+
+Only the last was built. Brokers before 2.8 could have been refused, since they have no topic ids. They work today, so the site instead records which id continues their streams.
+
+A gap needs a flag that outlasts restarts, and a way to end it. There is no state directory for `ship ignore`, so the flag is in the commit, and Kafka's own reset of the offsets removes it.
+The same reset decides a held partition. To tell that decision from the reset that may have caused the hold, `ship` first overwrites the offsets with a marker.
+
+The model needed a seam between the shipper and Kafka's clients, so it could not run on 0.5.0, where the reproductions with real brokers showed the bugs instead.

@@ -1,0 +1,24 @@
+# The start of a Kafka topic changed with faults, because it was inferred
+
+**Found by** a model testing 0.5.0, with a real broker. The last row was a known issue.
+
+| Trigger | Symptom |
+|---|---|
+| The first `--from-end` waits for its site | The 2,000 records of that time were skipped |
+| The first `--from-end` is killed | The next run counted 2,990 of 3,000 old records |
+| The topic is created again under `--from-end` | Its 1,000 records were skipped |
+| The group's offsets are reset, and later the site with `--discard` | The 1,000 records before the first reset were not sent again |
+| Retention deletes records of a partition at offset 0 | No warning. At any offset, no answer was flagged |
+| A site is reset while its group has no offsets | The retained records counted twice |
+
+**Cause.** An empty stream, an absent commit or offset 0 was taken for a first run.
+
+**Fix.** `ship` reads the ends before it waits for the site, commits them for all partitions, and marks the topic's name at the site. The site also keeps each partition's floor.
+Deleted records set a flag in the commit before the stream passes them. A topic that a lost log can have had is held until an operator sets the group's offsets.
+
+**A wrong guess.** The start was to be committed before joining the group. A site's topics share one group, and Kafka refuses a commit from outside while it has members.
+
+**Cost.** Opening a partition waits for one commit, and in a new log for two synced requests. A topic that is really new is held too, if it has records and the cluster counts a lost log of the site:
+the two histories look equal. Without `--from-end` that used to count, with a warning.
+
+**Test.** `KafkaShipperTest`, `KafkaModelTest`.
