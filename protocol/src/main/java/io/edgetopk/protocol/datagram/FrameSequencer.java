@@ -27,11 +27,33 @@ final class FrameSequencer {
         /** True once it was sent as a datagram beside a stream that carries all frames. */
         boolean hasBackupCopy;
 
+        private int repetitionCount;
+        private int earlyRepetitionBytes;
+        private long nextRepetitionMs = Long.MIN_VALUE;
+
         private SentFrame(Packet packet, long sentAtMs) {
             sequence = packet.sequence();
             bytes = packet.payload();
             isContinued = packet.kind() == Packet.Kind.CONTINUED;
             this.sentAtMs = sentAtMs;
+        }
+
+        boolean wasRepeated() {
+            return repetitionCount > 0;
+        }
+
+        /** The copies of a request may each repeat a small frame before that is due, up to one datagram's bytes in all. */
+        boolean mayRepeat(long nowMs) {
+            return nowMs >= nextRepetitionMs || earlyRepetitionBytes + bytes.length <= DatagramCodec.MAX_FRAME_BYTES;
+        }
+
+        /** The wait for the next repetition doubles, because a link that has not delivered this one may still hold it. */
+        void recordRepetition(int datagramBytes, long roundTripMs, long nowMs) {
+            if (nowMs >= nextRepetitionMs) {
+                nextRepetitionMs = nowMs + (roundTripMs / 2 << repetitionCount++);
+            } else {
+                earlyRepetitionBytes += datagramBytes;
+            }
         }
     }
 

@@ -201,12 +201,15 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             fallBack(nowMs);
             return;
         }
-        // While responses show that the peer is only late, requests use datagrams alone and become rarer.
-        boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0;
+        // While responses show that the peer is only late, requests use datagrams alone and become rarer. A frame that
+        // it has
+        // sent is not late, and a response may have repaired only a part of the gap.
+        boolean isFrameLost = nowMs >= getLossDeadlineMs();
+        boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0 || isFrameLost;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
-        long backoffMs = usesStream ? overdueMs / 2 : 2 * overdueMs;
+        long backoffMs = isFrameLost && unansweredRequestCount == 0 ? 0 : usesStream ? overdueMs / 2 : 2 * overdueMs;
         // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
-        boolean needsCopy = usesStream && (nowMs >= getLossDeadlineMs() || isLossLikely(nowMs));
+        boolean needsCopy = usesStream && (isFrameLost || isLossLikely(nowMs));
         int copyCount = unansweredRequestCount > 0 || (needsCopy && loss.hasRecentLoss()) ? 2 : needsCopy ? 1 : 0;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
@@ -412,16 +415,26 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     }
 
     /** Sends at least one packet of {@code kind}, and as many of the frames as the link has capacity for. */
-    private void repeatByDatagram(Kind kind, List<SentFrame> repeated, long nowMs) {
+    private void repeatByDatagram(Kind kind, List<SentFrame> candidates, long nowMs) {
+        List<SentFrame> repeated = selectDueFrames(candidates, nowMs);
         boolean isKindSent = false;
         for (int index = 0; index < repeated.size() && hasCapacity(nowMs); index++) {
             Packet packet = createRepetition(kind, repeated, index);
             sendDatagram(packet, nowMs);
+            repeated.get(index)
+                    .recordRepetition(PACKET_HEADER_BYTES + packet.payload().length, timeout.getRoundTripMs(), nowMs);
             isKindSent = packet.kind() == kind;
         }
         if (!isKindSent) {
             sendDatagram(createControl(kind), nowMs);
         }
+    }
+
+    /** Only the oldest frame is known to be missed, so no other is repeated twice. Repetitions then follow what the link delivers. */
+    private static List<SentFrame> selectDueFrames(List<SentFrame> candidates, long nowMs) {
+        return candidates.stream()
+                .filter(frame -> frame.equals(candidates.get(0)) ? frame.mayRepeat(nowMs) : !frame.wasRepeated())
+                .toList();
     }
 
     private void repeatOnStream(Kind kind, List<SentFrame> candidates, long nowMs) {

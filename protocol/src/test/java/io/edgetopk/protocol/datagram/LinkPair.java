@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 /** The two ends of a link with a round trip of 80 ms, on a simulated clock. */
 final class LinkPair {
     static final int ONE_WAY_MS = 40;
+    static final int HEADER_BYTES = 28;
     static final int TICK_MS = 1500;
 
     boolean isStreamRetransmitting;
@@ -38,7 +39,13 @@ final class LinkPair {
         Supplier<List<Integer>> datagramDelaysMs = () -> List.of(ONE_WAY_MS);
 
         Supplier<Integer> streamDelayMs = () -> ONE_WAY_MS;
+
+        /** The true rate of this direction, and the longest wait beyond which it drops datagrams. TLS waits for any time. */
+        double bytesPerMs = Double.POSITIVE_INFINITY;
+
+        double maxQueueMs = Double.POSITIVE_INFINITY;
         long lastReceivedMs;
+        private double idleAtMs = Double.NEGATIVE_INFINITY;
         private long streamArrivalMs = Long.MIN_VALUE;
 
         private Side(LinkEnd end) {
@@ -61,18 +68,27 @@ final class LinkPair {
             isStreamRetransmitting = true;
         }
 
+        /** Returns when the packet has left. */
+        private long transmitPacket(byte[] packet) {
+            idleAtMs = Math.max(idleAtMs, (double) nowMs) + (packet.length + HEADER_BYTES) / bytesPerMs;
+            return (long) idleAtMs;
+        }
+
         void flush() {
             Side peer = this == site ? coordinator : site;
             LinkEnd.Output output = end.takeOutput();
             for (byte[] datagram : output.datagrams()) {
                 sentDatagrams.add(datagram);
-                datagramDelaysMs
-                        .get()
-                        .forEach(ms -> schedule(nowMs + ms, () -> peer.end.handleDatagram(datagram, nowMs)));
+                if (idleAtMs - nowMs + datagram.length / bytesPerMs <= maxQueueMs) {
+                    long sentMs = transmitPacket(datagram);
+                    datagramDelaysMs
+                            .get()
+                            .forEach(ms -> schedule(sentMs + ms, () -> peer.end.handleDatagram(datagram, nowMs)));
+                }
             }
             for (byte[] packet : output.streamWrites()) {
                 streamWrites.add(packet);
-                streamArrivalMs = Math.max(streamArrivalMs, nowMs + streamDelayMs.get());
+                streamArrivalMs = Math.max(streamArrivalMs, transmitPacket(packet) + streamDelayMs.get());
                 schedule(streamArrivalMs, () -> peer.end.handleStreamPacket(packet, nowMs));
             }
             if (receivedFrames.addAll(output.receivedFrames())) {

@@ -19,11 +19,6 @@ final class KnownSeedFailuresTest {
         assertSeedFails(6004, "has no stale flag for Event[keyId=114, timeMs=1799999985671, trueTimeMs=1799999987231");
     }
 
-    @Test
-    void knownBugSiteFindsNewLeaderLateAfterSlowLink() {
-        assertSeedFails(6639, "expected a live answer after the faults");
-    }
-
     private static void assertSeedFails(long seed, String expectedMessage) {
         assertThatThrownBy(() -> new Simulation(seed, null).run())
                 .isInstanceOf(PromiseViolation.class)

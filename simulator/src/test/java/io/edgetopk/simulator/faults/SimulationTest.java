@@ -48,6 +48,12 @@ final class SimulationTest {
         checkSeeds(10356, 1);
     }
 
+    @Test
+    @Tag("system")
+    void siteFindsTheNewLeaderAfterASlowLink() {
+        checkSeeds(6639, 1);
+    }
+
     /** At a low limit on entries, a site whose NAT has dropped its links connects 7 s or more after a rebuild. */
     @ParameterizedTest
     @Tag("system")
