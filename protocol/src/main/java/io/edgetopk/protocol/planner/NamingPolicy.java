@@ -163,7 +163,8 @@ public final class NamingPolicy {
 
     /**
      * Returns the locators that may be ranked within {@code ticks}, the largest first. One that is unproved only by the borders
-     * often drops out once it is watched, but would otherwise need a second round.
+     * often drops out once it is watched, but would otherwise need a second round. A round names every locator that is tied at rank k,
+     * however the others grow, because each name loses its tie to the next locator.
      */
     private Set<Key> findLocatorsToName(PlannerInput input, Map<Key, Trend> trends, int ticks) {
         Set<Key> locators = new LinkedHashSet<>();
@@ -190,6 +191,7 @@ public final class NamingPolicy {
                 }
                 if (key.isLocator()
                         && (result.unprovedKeys().contains(key)
+                                || (!result.isProved() && bounds.estimate() >= result.getKthEstimate())
                                 || projection.estimateCount(bounds) + projection.estimateMargin(bounds) >= minCount)) {
                     locators.add(key);
                 }
