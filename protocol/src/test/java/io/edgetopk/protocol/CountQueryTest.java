@@ -2,11 +2,16 @@ package io.edgetopk.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.certificate.Limits;
+import io.edgetopk.protocol.certificate.PlanCodec;
+import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.protocol.message.Message;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +89,15 @@ class CountQueryTest {
     @Test
     void countOfAHeldCutIsStale() {
         TestSite slowSite = cluster.sites.get(2);
-        cluster.extraDelayMs = (site, message) -> site == slowSite && message instanceof Message.PlanUpdate ? 5000 : 0;
+        // The ranking soon goes on without slowSite, so the plans after the one that holds the cut are late too.
+        Set<TestSite> delayedSites = new HashSet<>(Set.of(slowSite));
+        cluster.extraDelayMs = (site, message) -> {
+            boolean isDelayed = message instanceof Message.PlanUpdate && delayedSites.contains(site);
+            if (message instanceof Message.PlanUpdate update && holdsCut(update)) {
+                delayedSites.add(site);
+            }
+            return isDelayed ? 5000 : 0;
+        };
         // Each of these keys needs slowSite's count, so no round ends with a proof.
         for (int index = 0; index < 100 && !isCutHeld("s0"); index++) {
             cluster.sites.get(0).add("rival" + index, 299_999);
@@ -98,6 +111,12 @@ class CountQueryTest {
 
         assertThat(count.watermark()).isLessThan(cluster.sites.get(0).getWatermark());
         assertThat(count.stale()).isTrue();
+    }
+
+    private static boolean holdsCut(Message.PlanUpdate update) {
+        return PlanCodec.readLimits(new Payload(update.plans().get(0).plan(), List.of()))
+                .filter(Limits::holdCut)
+                .isPresent();
     }
 
     private boolean isCutHeld(String siteId) {

@@ -65,6 +65,8 @@ final class SiteCopier {
             return new Command.SetStatus(siteId, change.status());
         } else if (update instanceof Command.SetReachable change) {
             return new Command.SetReachable(siteId, change.reachable());
+        } else if (update instanceof Command.MarkSilent silent) {
+            return new Command.MarkSilent(siteId, silent.rankingId());
         } else if (update instanceof Command.ConfirmProcess process) {
             return new Command.ConfirmProcess(
                     siteId, process.generation(), process.incarnationId(), process.sequence());

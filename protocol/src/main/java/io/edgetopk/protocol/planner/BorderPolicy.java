@@ -65,6 +65,7 @@ final class BorderPolicy {
     /** {@link Long#MAX_VALUE} from a proof until the next resolution. */
     private long holdAtMs = Long.MAX_VALUE;
 
+    private int reachableSiteCount;
     private List<PlannerInput.Counts> stalledCounts = List.of();
 
     /** Returns true if a plan that names {@code newKeyCount} keys to each site should wait for lower borders. */
@@ -106,6 +107,9 @@ final class BorderPolicy {
         VerificationResult result = input.reachableResult();
         List<Certificate> certificates = input.getReachableCertificates();
         long nowMs = input.nowMs();
+        // A site that joins starts another resolution, or overlapping returns would prolong one hold.
+        holdAtMs = certificates.size() > reachableSiteCount ? Long.MAX_VALUE : holdAtMs;
+        reachableSiteCount = certificates.size();
         if (result.isProved() || input.isAtTotalLimit()) {
             recordProof();
         } else if (holdAtMs == Long.MAX_VALUE) {

@@ -42,7 +42,7 @@ final class ExtraCutCollector {
         boolean isFirst = !hasRecords(state.getSite(siteId));
         missingSites.clear();
         state.sites.values().stream()
-                .filter(site -> site.isReachable() && !(isFirst && hasRecords(site)))
+                .filter(site -> site.isReporting() && !(isFirst && hasRecords(site)))
                 .forEach(site -> missingSites.add(site.getId()));
         maxMissingCount = missingSites.size() / RankingLeader.MISSING_REPLY_DIVISOR;
         missingSites.remove(siteId);

@@ -508,6 +508,7 @@ public final class Leader {
                         getLateTimeMs(nowMs),
                         readUntilMs)
                 .forEach(plans::stopAwaiting);
+        plans.excludeSilentSites(batcher, getLateTimeMs(nowMs), readUntilMs);
         if (readUntilMs - SESSION_TIMEOUT_MS > minHeardAtMs) {
             closeSilentSessions(readUntilMs, output);
         }

@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.codec.WireAccounting;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
+import io.edgetopk.protocol.coordinator.log.Command;
 import io.edgetopk.protocol.coordinator.log.Command.Certify;
 import io.edgetopk.protocol.coordinator.log.Command.NextCertificate;
 import io.edgetopk.protocol.coordinator.log.Command.SetStatus;
@@ -161,6 +162,18 @@ final class PlanDispatcher {
         stopAwaiting(session.getSiteId());
     }
 
+    /** Proposes that each unproved ranking goes on without the sites that are overdue in it. */
+    void excludeSilentSites(Batcher batcher, long proposeByMs, long nowMs) {
+        for (RankingLeader ranking : rankings.values()) {
+            for (String siteId :
+                    ranking.isInternal ? List.<String>of() : ranking.overdueReports.takeSilentSites(nowMs)) {
+                ranking.stopAwaiting(siteId);
+                batcher.add(new Command.MarkSilent(siteId, ranking.state.id));
+                batcher.verifyBy(ranking.state.id, proposeByMs);
+            }
+        }
+    }
+
     /** Drops the plans that {@code updates} include, and notes which planners are due. */
     void handleCommitted(
             List<Update> updates, Map<String, Session> sessions, Batcher batcher, long nowMs, long readUntilMs) {
@@ -181,6 +194,8 @@ final class PlanDispatcher {
                         ranking.handleCommitted(certify.siteId(), stream.countCommittedReport());
                     }
                 }
+            } else if (update instanceof Command.MarkSilent silent) {
+                certifiedIds.add(silent.rankingId());
             } else {
                 changesAll |= !(update instanceof SetStatus);
             }
@@ -433,12 +448,15 @@ final class PlanDispatcher {
     }
 
     private boolean canReport(RankingLeader ranking, Session session) {
-        return session.hasRanking(ranking.state.id) && reachability.isReachable(session.getSiteId());
+        return session.hasRanking(ranking.state.id)
+                && reachability.isReachable(session.getSiteId())
+                && !ranking.overdueReports.isSilent(session.getSiteId());
     }
 
     private void awaitReport(RankingLeader ranking, Session session, long startMs) {
         if (canReport(ranking, session)) {
             ranking.awaitSite(session.getSiteId(), startMs + schedule.getReportTimeoutMs());
+            ranking.overdueReports.addRequest(session.getSiteId(), startMs);
         }
     }
 }

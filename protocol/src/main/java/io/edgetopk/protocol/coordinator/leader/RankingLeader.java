@@ -29,6 +29,7 @@ final class RankingLeader {
     final RankingState state;
     final boolean isInternal;
     final RankingPlanner planner;
+    final OverdueReports overdueReports;
 
     /** False if every session has been sent the planner's targets, so that unchanged targets need no visit to them. */
     boolean hasIncompletePlans;
@@ -64,6 +65,7 @@ final class RankingLeader {
         this.isInternal = isInternal;
         this.state = state;
         this.planner = planner;
+        overdueReports = new OverdueReports(state);
         extraCuts = new ExtraCutCollector(state);
     }
 
@@ -80,6 +82,7 @@ final class RankingLeader {
 
     void handleCommitted(String siteId, long reportNumber) {
         uncommittedReports.remove(siteId, reportNumber);
+        overdueReports.handleCommitted(siteId);
     }
 
     /** {@code isResolution} is false for first reports, of which a part can prove an order by itself. */
@@ -112,6 +115,12 @@ final class RankingLeader {
             boolean isCurrentTick,
             TickSchedule schedule,
             long nowMs) {
+        if (isReply) {
+            overdueReports.handleReply(siteId);
+        }
+        if (!isCurrentTick) {
+            overdueReports.addRequest(siteId, schedule.getCurrentTickMs());
+        }
         boolean isInTime = !hasQuorum() || nowMs < roundDeadlineMs;
         boolean isInRound = isReply && roundSites.remove(siteId);
         if (isInRound && isInTime) {

@@ -213,7 +213,7 @@ final class RankingPlanner {
         RankingScope scope = ranking.getReachableScope();
         VerificationResult result = scope.result();
         ignoresOffsets = ranking.getAllScope().sites().stream()
-                        .anyMatch(site -> !site.isReachable()
+                        .anyMatch(site -> !site.isReporting()
                                 && site.getCertificate().limits().dormancyThreshold() > 0)
                 && builder.getTargets().watchList().size()
                         >= Math.min(settings.k() + MAX_ACTIVE_KEYS, scope.siteCapacity() / 2)
@@ -231,7 +231,7 @@ final class RankingPlanner {
                 verifier.putCertificate(site.getId(), site.getCertificate().copy()));
         Map<Boolean, List<String>> ids = sites.stream()
                 .collect(Collectors.partitioningBy(
-                        RankedSite::isReachable, Collectors.mapping(RankedSite::getId, Collectors.toList())));
+                        RankedSite::isReporting, Collectors.mapping(RankedSite::getId, Collectors.toList())));
         verifier.selectSites(Objects.requireNonNull(ids.get(true)), Objects.requireNonNull(ids.get(false)));
         return verifier;
     }
@@ -288,7 +288,7 @@ final class RankingPlanner {
         return new PlannerInput(
                 sites.stream()
                         .map(site -> new PlannerInput.Site(
-                                ranking.getVerifier().getCertificate(site.getId()), site.isReachable()))
+                                ranking.getVerifier().getCertificate(site.getId()), site.isReporting()))
                         .toList(),
                 ranking.getVerifier().getKeyTable(),
                 result,

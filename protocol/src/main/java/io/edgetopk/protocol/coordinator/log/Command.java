@@ -128,6 +128,9 @@ public sealed interface Command {
 
     record SetReachable(String siteId, boolean reachable) implements Update {}
 
+    /** The site is reachable, but one ranking has waited too long for its report. */
+    record MarkSilent(String siteId, int rankingId) implements Update {}
+
     record MarkForked(String siteId, int generation) implements Update {}
 
     /** Makes site {@code siteId} the one receiver of {@code source}. */

@@ -60,7 +60,8 @@ public final class CommandCodec {
         MARK_FORKED,
         SET_STATUS,
         CONFIRM_PROCESS,
-        REGISTER_MERGE
+        REGISTER_MERGE,
+        MARK_SILENT
     }
 
     private CommandCodec() {}
@@ -207,6 +208,9 @@ public final class CommandCodec {
         } else if (update instanceof SetReachable change) {
             writer.writeEnum(UpdateType.SET_REACHABLE);
             writer.writeBoolean(change.reachable());
+        } else if (update instanceof Command.MarkSilent silent) {
+            writer.writeEnum(UpdateType.MARK_SILENT);
+            writer.writeUnsigned(silent.rankingId());
         } else if (update instanceof RegisterMerge merge) {
             writer.writeEnum(UpdateType.REGISTER_MERGE);
             merge.source().write(writer);
@@ -238,6 +242,7 @@ public final class CommandCodec {
             case CONFIRM_PROCESS ->
                 new ConfirmProcess(siteId, reader.readInt("generation"), reader.readLong(), reader.readUnsigned());
             case SET_REACHABLE -> new SetReachable(siteId, reader.readBoolean());
+            case MARK_SILENT -> new Command.MarkSilent(siteId, reader.readInt("rankingId"));
             case REGISTER_MERGE -> new RegisterMerge(siteId, MergeSource.read(reader));
             case MARK_FORKED -> new MarkForked(siteId, reader.readInt("generation"));
             case SET_STATUS -> new SetStatus(siteId, ReportCodec.readStatus(reader));

@@ -19,6 +19,9 @@ public final class RankedSite {
     Certificate certificate = Certificate.EMPTY;
     long sealedAtMs = UNKNOWN_TIME;
 
+    /** True from when the site is unreachable, or overdue in this ranking, until its next certificate. */
+    boolean isSilent;
+
     /** The wall time since which {@link #isRetired} holds. Only calendar rankings record it. */
     long retiredAtMs = NOT_RETIRED;
 
@@ -90,6 +93,11 @@ public final class RankedSite {
     public boolean isReachable() {
         boolean isAwaited = site.isAwaited() && sequence == 0;
         return site.reachable && isSelected() && !isAwaited;
+    }
+
+    /** Returns true if the ranking over the reachable sites counts this one. Ticks alone do not bring its certificate up to date. */
+    public boolean isReporting() {
+        return isReachable() && !isSilent;
     }
 
     /** Returns true if {@code next} starts from the stored certificate, and not from the empty one. */

@@ -176,7 +176,7 @@ public final class RankingState {
         return allScope;
     }
 
-    /** Returns the same instance as {@link #getAllScope()} while every site is reachable. */
+    /** Returns the same instance as {@link #getAllScope()} while every site {@link RankedSite#isReporting}. */
     public RankingScope getReachableScope() {
         return reachableScope;
     }
@@ -427,11 +427,22 @@ public final class RankingState {
         dormantKeys.applyReport(
                 site.getId(), report.sequence() == 1, update.reactivatedKeys(), update.deactivatedKeys());
         setCertificate(site, next);
+        site.isSilent = false;
         site.streamId = report.streamId();
         site.sequence = report.sequence();
         site.sealedAtMs = Math.min(report.sealedAtMs(), monotonicMs);
         if (next.areHandlesExhausted()) {
             site.endStream();
+        }
+    }
+
+    /** Leaves the site out of the ranking over the reachable sites until its next certificate. An internal ranking has no current view. */
+    void markSilent(String siteId) {
+        RankedSite site = findSite(siteId);
+        if (site != null && !entry.isInternal()) {
+            site.isSilent = true;
+            markChanged(site);
+            needsVerification = true;
         }
     }
 
@@ -581,7 +592,7 @@ public final class RankingState {
         int siteCapacity = Limits.divideCapacity(entryShare, countSharingSites());
         MergedSites merged = findMergedSites();
         BitSet countedRows = table.selectCountedRows(merged);
-        BitSet reachableRows = table.selectReachableRows(countedRows);
+        BitSet reachableRows = table.selectReportingRows(countedRows);
         Verifier verifier = getVerifier();
         if (!reachableScope.hasSites(verifier, table, reachableRows)
                 || !allScope.hasSites(verifier, table, countedRows)) {

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -319,6 +320,9 @@ public final class ReplicatedState {
                 rollbackCheck.handleStatus(site);
             } else if (site != null && update instanceof SetReachable change) {
                 sites.setReachable(site, change.reachable());
+            } else if (update instanceof Command.MarkSilent silent) {
+                Optional.ofNullable(rankings.find(silent.rankingId()))
+                        .ifPresent(ranking -> ranking.markSilent(silent.siteId()));
             } else {
                 reports.applyReports();
                 applySiteUpdate(update, site);

@@ -112,6 +112,9 @@ public final class SiteRegistry {
         descriptions = null;
         for (RankingState ranking : rankings.getAll()) {
             Optional.ofNullable(ranking.findSite(site.id)).ifPresent(ranking::markChanged);
+            if (!isReachable) {
+                ranking.markSilent(site.id);
+            }
         }
         rankings.invalidateAll();
     }

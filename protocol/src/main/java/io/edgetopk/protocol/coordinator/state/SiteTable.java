@@ -63,6 +63,7 @@ final class SiteTable {
     private long tooOldEventSum;
 
     private final BitSet unreachableRows = new BitSet();
+    private final BitSet silentRows = new BitSet();
     private final BitSet sharingRows = new BitSet();
     private final BitSet backloggedRows = new BitSet();
 
@@ -177,7 +178,13 @@ final class SiteTable {
         return rows;
     }
 
-    BitSet selectReachableRows(BitSet rows) {
+    BitSet selectReportingRows(BitSet rows) {
+        BitSet reportingRows = selectReachableRows(rows);
+        reportingRows.andNot(silentRows);
+        return reportingRows;
+    }
+
+    private BitSet selectReachableRows(BitSet rows) {
         BitSet reachableRows = (BitSet) rows.clone();
         reachableRows.andNot(unreachableRows);
         return reachableRows;
@@ -349,6 +356,7 @@ final class SiteTable {
                 backloggedRows,
                 getEventCountSum(),
                 unreachableRows,
+                silentRows,
                 sharingRows,
                 unreportedRows,
                 receiverRows,
@@ -377,7 +385,7 @@ final class SiteTable {
             countedEventSum = 0;
             skippedEventSum = 0;
             tooOldEventSum = 0;
-            List.of(unreachableRows, sharingRows, backloggedRows, unreportedRows, receiverRows, undatedRows)
+            List.of(unreachableRows, silentRows, sharingRows, backloggedRows, unreportedRows, receiverRows, undatedRows)
                     .forEach(BitSet::clear);
         }
     }
@@ -400,6 +408,7 @@ final class SiteTable {
         usedUnits[row] = heldUnits[row] + certificate.limits().getMaxReservedUnits();
         backloggedRows.set(row, certificate.backlog().growing());
         unreachableRows.set(row, !isReachable);
+        silentRows.set(row, site.isSilent);
         sharingRows.set(row, site.takesShare());
         unreportedRows.set(row, isReachable && site.sequence == 0);
         receiverRows.set(row, !coverage.mergedLogs().isEmpty());

@@ -165,11 +165,13 @@ public final class SnapshotCodec {
         MessageCodec.writeStreamId(writer, site.streamId);
         writer.writeUnsigned(site.sequence);
         writer.writeLong(site.sealedAtMs);
+        writer.writeBoolean(site.isSilent);
     }
 
     private static void readStreamPosition(BitReader reader, RankedSite site) {
         site.streamId = MessageCodec.readStreamId(reader);
         site.sequence = reader.readUnsigned();
         site.sealedAtMs = reader.readLong();
+        site.isSilent = reader.getFormatVersion() >= 6 && reader.readBoolean();
     }
 }
