@@ -1,9 +1,11 @@
 package io.edgetopk.site.storage;
 
 import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.ClockCorrection;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.count.Counts;
 import io.edgetopk.site.storage.count.RankingCounts;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
@@ -14,9 +16,11 @@ import io.edgetopk.site.storage.retained.RetainedRecords;
 import io.edgetopk.site.storage.run.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -129,6 +133,20 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
+    public Set<SenderIdentity> getReportingSenders() {
+        return Collections.unmodifiableSet(state.getReportingSenders());
+    }
+
+    @Override
+    public void appendReportingSenders(Set<SenderIdentity> senders, Consumer<AppendResult> callback) {
+        checkPhase(Phase.APPENDING);
+        checkNoUnwrittenBatch();
+        if (!refuseIfUnavailable(callback)) {
+            group.addReportingSenders(senders, callback);
+        }
+    }
+
+    @Override
     public boolean appendBackfillStep(BooleanSupplier isBatchWaiting, Runnable listener) {
         checkPhase(Phase.APPENDING);
         checkNoUnwrittenBatch();
@@ -207,11 +225,24 @@ final class DurableSiteStore implements SiteStore {
     }
 
     @Override
-    public void maintainRetainedRecords(long eventTimeMs) {
+    public void maintainRetainedRecords(SiteTime time) {
         // A snapshot writes the tables, and a merge can rewrite all runs.
         long countBytes = counts.getUsedBytes()
                 + counts.listRuns().stream().mapToLong(Run::getSize).sum();
-        retained.maintain(eventTimeMs, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+        retained.maintain(time, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+    }
+
+    @Override
+    public long getPassedTimeMs() {
+        long timeMs = state.getBatchTimes().checkedMs();
+        for (RankingCounts ranking : counts.getRankings()) {
+            long lengthMs =
+                    ranking.getDefinition().window() instanceof Window.Sliding sliding ? sliding.durationMs() : 0;
+            if (!ranking.isClosing() && ranking.getWindowStartMs() > 0) {
+                timeMs = Math.max(timeMs, ranking.getWindowStartMs() + lengthMs);
+            }
+        }
+        return timeMs;
     }
 
     @Override
@@ -384,7 +415,8 @@ final class DurableSiteStore implements SiteStore {
 
     private RetainedRecords.LogEnd getLogEnd() {
         long maxTimeMs = state.getMaxEventTimeMs();
-        return new RetainedRecords.LogEnd(getWatermark(), maxTimeMs == 0 ? Long.MAX_VALUE : maxTimeMs);
+        return new RetainedRecords.LogEnd(
+                getWatermark(), maxTimeMs == 0 ? Long.MAX_VALUE : maxTimeMs, state.getMistimedRecords());
     }
 
     private RankingCounts getRanking(int rankingId) {

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.SiteLog;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.table.PageMemory;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -75,6 +77,12 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
      */
     void appendMergeStep(MergeStep step, Consumer<AppendResult> callback);
 
+    /** Returns the senders that report their lag. */
+    Set<SenderIdentity> getReportingSenders();
+
+    /** Like {@link #append} for a replacement of {@link #getReportingSenders}, which must be the only member of its group. */
+    void appendReportingSenders(Set<SenderIdentity> senders, Consumer<AppendResult> callback);
+
     /**
      * Appends the next step of a backfill as a group of its own, if one has been read and the store has memory to spare. Returns true if
      * the group then needs a commit. It returns false as soon as it can while {@code isBatchWaiting}, and continues in the next call.
@@ -120,7 +128,10 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     void maintain();
 
     /** Writes the retained records that wait, and deletes those that have expired or do not fit. Call it about once a second. */
-    void maintainRetainedRecords(long eventTimeMs);
+    void maintainRetainedRecords(SiteTime time);
+
+    /** Returns the latest time that the log shows to have passed by a checked clock, or 0. */
+    long getPassedTimeMs();
 
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);

@@ -94,8 +94,14 @@ public final class RankingCounts {
         this.rankingId = rankingId;
         this.totals = totals;
         String prefix = number == 0 ? INITIAL_RUN_PREFIX : RUN_PREFIX + StoreDirectory.formatNumber(number) + "-";
-        runs = new RunSet(context.directory(), prefix, ColdCount::addValues, SpilledPairs::selectValues);
-        reader = new CountReader(context, this::openView, runs);
+        runs = new RunSet(
+                context.directory(),
+                prefix,
+                ColdCount::addValues,
+                SpilledPairs::selectValues,
+                context.shares()::getMaxListedHashes);
+        reader = new CountReader(
+                context, this::openView, runs, () -> totals.getDefinition().k());
         table = new TableCounts(dictionary, context.memory());
     }
 
@@ -428,6 +434,7 @@ public final class RankingCounts {
     synchronized void closeTables() {
         if (!closed) {
             closed = true;
+            reader.close();
             listTables().forEach(TableCounts::release);
             frozenTable = null;
         }
