@@ -50,7 +50,7 @@ final class FrameSequencer {
         /** The wait for the next repetition doubles, because a link that has not delivered this one may still hold it. */
         void recordRepetition(int datagramBytes, long roundTripMs, long nowMs) {
             if (nowMs >= nextRepetitionMs) {
-                nextRepetitionMs = nowMs + (roundTripMs / 2 << repetitionCount++);
+                nextRepetitionMs = nowMs + ((roundTripMs / 2) << repetitionCount++);
             } else {
                 earlyRepetitionBytes += datagramBytes;
             }

@@ -1,5 +1,6 @@
 package io.edgetopk.simulator.faults;
 
+import io.edgetopk.simulator.core.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -32,7 +33,15 @@ final class FaultFocus {
             description = "Keeps each producer away for up to 8 s after its site has started.")
     private boolean stopsSenders;
 
+    @Option(
+            names = "--short-queues",
+            description = "Makes each site's link drop the datagrams beyond a queue of 100 ms.")
+    private boolean hasShortQueues;
+
     void prepareRun(SimulationContext context, long seed) {
+        if (hasShortQueues) {
+            context.sites.forEach(site -> site.getNode().getHost().limitQueues(100 * Scheduler.MILLISECOND_US));
+        }
         for (int index = 0; stopsSenders && index < context.sites.size(); index++) {
             context.sites.get(index).sender.enableStops(seed + index);
         }
@@ -50,6 +59,7 @@ final class FaultFocus {
     /** Returns the arguments that a replay needs, each after a space. */
     String formatReplayArguments() {
         return (stopsSenders ? " --stop-senders" : "")
+                + (hasShortQueues ? " --short-queues" : "")
                 + (kinds.isEmpty()
                         ? ""
                         : kinds.stream().map(Enum::name).collect(Collectors.joining(",", " --faults ", "")));

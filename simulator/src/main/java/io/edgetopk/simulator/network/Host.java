@@ -16,6 +16,8 @@ public final class Host {
     private final WireCounters received = new WireCounters();
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private final Map<Host, Integer> blockCounts = new HashMap<>();
+    private final DatagramQueue uplinkQueue = new DatagramQueue();
+    private final DatagramQueue downlinkQueue = new DatagramQueue();
     private LinkProfile profile;
     private DatagramFaults datagramFaults = DatagramFaults.NONE;
     private long lossBurstUs;
@@ -55,6 +57,12 @@ public final class Host {
     /** Makes the link lose all packets of whole intervals of {@code burstUs}, at the same mean rate. 0 ends that. */
     public void setLossBurstUs(long burstUs) {
         lossBurstUs = burstUs;
+    }
+
+    /** Makes the link drop each datagram that would leave more than {@code maxDelayUs} after its arrival. */
+    public void limitQueues(long maxDelayUs) {
+        uplinkQueue.maxDelayUs = maxDelayUs;
+        downlinkQueue.maxDelayUs = maxDelayUs;
     }
 
     /** Gives the host's datagrams another source address, as a NAT does. Those sent to the old one are dropped. */
@@ -148,6 +156,12 @@ public final class Host {
 
     void removeSocket(Socket socket) {
         sockets.remove(socket);
+    }
+
+    /** Returns false if this host's queue, or that of {@code destination}, drops the datagram. */
+    boolean tryQueueDatagram(Host destination, long timeUs, int byteCount) {
+        return uplinkQueue.tryAdd(getTransmissionUs(byteCount), timeUs)
+                && destination.downlinkQueue.tryAdd(destination.getTransmissionUs(byteCount), timeUs);
     }
 
     /** Queues {@code byteCount} bytes on the uplink at {@code timeUs}, and returns when the last one has left. */

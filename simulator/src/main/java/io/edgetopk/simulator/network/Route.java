@@ -44,6 +44,9 @@ public record Route(Host source, @Nullable Relay relay, Host destination) {
     List<Long> transmitDatagram(RandomGenerator random, long nowUs, int length) {
         int byteCount = WireCost.DATAGRAM_HEADER_BYTES + length;
         source.getSent().addDatagram(byteCount);
+        if (!source.tryQueueDatagram(destination, nowUs, byteCount)) {
+            return List.of();
+        }
         long arrivalUs = transmit(nowUs, byteCount);
         DatagramFaults outgoing = source.getDatagramFaults();
         DatagramFaults incoming = destination.getDatagramFaults();
