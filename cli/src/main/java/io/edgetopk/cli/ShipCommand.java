@@ -4,6 +4,7 @@ import io.edgetopk.cli.terminal.TerminalText;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
 import io.edgetopk.client.ship.DryRun;
+import io.edgetopk.client.ship.Globs;
 import io.edgetopk.client.ship.HeldFiles;
 import io.edgetopk.client.ship.IncompleteLogException;
 import io.edgetopk.client.ship.KafkaSettings;
@@ -234,7 +235,11 @@ final class ShipCommand implements Callable<Integer> {
         if (kafka.isPresent()) {
             run.parseTopic(kafka.get());
         }
+        var inputs = new ArrayList<Path>();
         for (Path file : files) {
+            inputs.addAll(Shipper.isPattern(file) ? Globs.listMatches(file) : List.of(file));
+        }
+        for (Path file : inputs) {
             boolean isStandardInput = file.equals(STANDARD_INPUT);
             try (InputStream input = isStandardInput ? System.in : Files.newInputStream(file)) {
                 run.parseInput(isStandardInput ? "standard input" : file.toString(), input);

@@ -32,25 +32,39 @@ final class BatchSender {
     private final ShipSettings settings;
     private final ShipStatistics statistics;
     private final FormatCheck formatCheck;
+    private final PatternCheck patternCheck;
+    private final boolean hasEarlierLines;
     private boolean hasNewOptions;
     private int maxBatchSize = LineReader.MAX_BATCH_SIZE;
     private boolean hasCountedLine;
     private boolean hasRejectedLine;
 
-    /** @param previousFormat the query with which lines of this log were last counted, if that is known */
     BatchSender(
             SiteClient site,
             String name,
             @Nullable String previousFormat,
             ShipSettings settings,
             ShipStatistics statistics) {
+        this(site, name, previousFormat, new PatternCheck(false), settings, statistics);
+    }
+
+    /** @param previousFormat the query with which lines of this log were last counted, if that is known */
+    BatchSender(
+            SiteClient site,
+            String name,
+            @Nullable String previousFormat,
+            PatternCheck patternCheck,
+            ShipSettings settings,
+            ShipStatistics statistics) {
+        this.patternCheck = patternCheck;
+        hasEarlierLines = previousFormat != null && !previousFormat.isEmpty();
         this.site = site;
         this.settings = settings;
         this.statistics = statistics;
         String format = settings.format().toQuery();
         hasNewOptions = !format.equals(previousFormat);
         formatCheck = new FormatCheck(hasNewOptions);
-        if (hasNewOptions && previousFormat != null && !previousFormat.isEmpty()) {
+        if (hasNewOptions && hasEarlierLines) {
             settings.reportNotice(name + ": the format or key has changed. The lines that were shipped stay counted as "
                     + previousFormat + ", and only new lines count as " + format);
         }
@@ -89,9 +103,12 @@ final class BatchSender {
         return true;
     }
 
-    /** A run with the wrong format rejects every line. It moves no stream, not even with a header, so that it can be repeated. */
+    /**
+     * A run with the wrong format rejects every line. It moves no stream, not even with a header, so that it can be repeated.
+     * A path of a pattern that has never had a line of the pattern's format, such as an error log, is not kept for that.
+     */
     private boolean canAdvance() {
-        return hasCountedLine || !hasRejectedLine;
+        return hasCountedLine || !hasRejectedLine || (!hasEarlierLines && patternCheck.isConfirmedFor(this));
     }
 
     private boolean sendBatch(String name, LineReader reader, Batch batch, Target target) throws IOException {
@@ -100,9 +117,11 @@ final class BatchSender {
                 throw new IOException("line " + (batch.startPosition().lineCount() + 1) + ": " + batch.problem()
                         + ". If it is a header, continue with --allow-mismatches; otherwise remove it");
             }
-            formatCheck.checkBatch(batch);
-            if (hasNewOptions) { // A new ranking must not stop a restart.
-                RankingCheck.checkBatch(site, batch);
+            if (!patternCheck.isConfirmedFor(this)) {
+                formatCheck.checkBatch(batch);
+                if (hasNewOptions) { // A new ranking must not stop a restart.
+                    RankingCheck.checkBatch(site, batch);
+                }
             }
         }
         FormatCheck.Counts counts = hasCountedLine ? null : FormatCheck.countLines(batch);
@@ -123,6 +142,9 @@ final class BatchSender {
             statistics.addAcknowledgedBatch(name, batch, ack);
             hasCountedLine |= ack.watermark() >= ack.first();
             hasNewOptions &= !hasCountedLine;
+            if (hasCountedLine) {
+                patternCheck.noteCountedLine(this);
+            }
         } catch (ApiException e) {
             statistics.addPendingLines(e.isRetryable() ? 0 : -batch.getLineCount());
             if (e.getStatusCode() == 413 && batch.getSize() >= 2 * MIN_BATCH_SIZE) {

@@ -30,7 +30,7 @@ final class Checkpoints {
     /** About a day of a log that always has new lines. */
     private static final long MAX_FILE_SIZE = 32 << 20;
 
-    private static final Pattern LINE = Pattern.compile("([0-9]{1,18}) ([0-9a-f-]{36}) ([0-9]{1,18}) ([0-9]{1,18})");
+    private static final Pattern LINE = Pattern.compile("([0-9]{1,18}) ([0-9a-f-]{36}) ([0-9]{1,18}) ([0-9]{1,18});");
 
     /**
      * The streams at one watermark.
@@ -50,12 +50,16 @@ final class Checkpoints {
         olderPath = path.resolveSibling(path.getFileName() + ".1");
     }
 
-    /** Notes that the stream has moved from {@code start} to {@code end}, at {@code watermark}. It can also move back. */
+    /** Saves and syncs that the stream has moved from {@code start} to {@code end}, at {@code watermark}. It can also move back. */
     void add(long watermark, String streamId, long start, long end) throws IOException {
         try (FileChannel channel = FileTable.openPrivateFile(path, CREATE, APPEND)) {
+            if (channel.size() == 0) {
+                FileTable.syncDirectory(path.resolveSibling(""));
+            }
             // The leading line feed ends a line that a crash has torn.
             Channels.newOutputStream(channel)
                     .write(("\n" + watermark + " " + streamId + " " + start + " " + end + ";").getBytes(UTF_8));
+            channel.force(false);
             if (channel.size() > MAX_FILE_SIZE) {
                 Files.move(path, olderPath, StandardCopyOption.ATOMIC_MOVE);
             }
@@ -69,7 +73,7 @@ final class Checkpoints {
         for (Path file : List.of(olderPath, path)) {
             for (String line : Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.<String>of()) {
                 Matcher fields = LINE.matcher(line);
-                if (fields.lookingAt() && line.endsWith(";")) {
+                if (fields.lookingAt()) { // A power loss can leave NULs after a complete line.
                     long watermark = Long.parseLong(fields.group(1));
                     long end = Long.parseLong(fields.group(4));
                     long before = offsets.getOrDefault(fields.group(2), Long.parseLong(fields.group(3)));

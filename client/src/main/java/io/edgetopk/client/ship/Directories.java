@@ -45,8 +45,12 @@ final class Directories {
 
     /** Returns a test of a path's last element against that of {@code pattern}. */
     static Predicate<Path> createNameMatcher(Path pattern) {
-        PathMatcher matcher = pattern.getFileSystem().getPathMatcher("glob:" + RotationNames.getName(pattern));
-        return path -> matcher.matches(path.getFileName());
+        String glob = RotationNames.getName(pattern);
+        PathMatcher matcher = pattern.getFileSystem().getPathMatcher("glob:" + glob.replace("[^", "[!"));
+        // As in a shell, no wildcard matches the dot of a hidden file, such as the temporary file of rsync.
+        boolean skipsHiddenFiles = glob.matches("(?s)[*?\\[].*");
+        return path -> matcher.matches(path.getFileName())
+                && !(skipsHiddenFiles && RotationNames.getName(path).startsWith("."));
     }
 
     static List<Path> listEntries(Path directory) throws IOException {

@@ -4,7 +4,9 @@ import io.edgetopk.client.ship.Generation.Status;
 import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -97,9 +99,8 @@ final class FileMatcher {
                         .orElse(null);
             }
         }
-        if (file == null || !generation.file.isSameFile(file)) {
-            generation.isGone = true;
-            table.put(generation);
+        if (file == null || !generation.file.isSameFile(file) || canHaveReusedInode(file, generation)) {
+            markAsGone(generation);
         } else if (holdsContent(file, generation)) {
             assignFile(generation, file);
         } else {
@@ -111,15 +112,27 @@ final class FileMatcher {
     /** Notes that the inode of {@code generation} has been truncated or overwritten. */
     void detachFile(Generation generation) {
         generation.file = generation.file.withoutInode();
-        generation.isGone = true;
-        table.put(generation);
+        markAsGone(generation);
+    }
+
+    /** Throws {@link NoSuchFileException} if a file that has been located is renamed, deleted or truncated by now. */
+    void checkLocatedFiles() throws IOException {
+        for (Generation generation : located) {
+            FileStatus file = generation.isGone ? null : FileStatus.read(generation.file.path());
+            if (!generation.isGone
+                    && (file == null || !generation.file.isSameFile(file) || file.size() < generation.file.size())) {
+                throw new NoSuchFileException(generation.file.path().toString());
+            }
+        }
     }
 
     /** Returns the generation that has had the inode of {@code file}, and whose content that still has. */
     @Nullable
     Generation findByInode(FileStatus file) throws IOException {
         for (Generation generation : table.listByInode(file.inode())) {
-            if (generation.file.isSameFile(file) && holdsContent(file, generation)) {
+            if (canHaveReusedInode(file, generation)) {
+                continue;
+            } else if (generation.file.isSameFile(file) && holdsContent(file, generation)) {
                 if (located.add(generation) || generation.isGone) {
                     assignFile(generation, file);
                 }
@@ -145,11 +158,11 @@ final class FileMatcher {
         Fingerprint start = content.readFingerprint(ReadPosition.FINGERPRINT_LENGTH);
         Fingerprint end = null;
         for (Generation generation : start.isEmpty() ? List.<Generation>of() : table.listByHead(start.head())) {
-            if (!filter.test(generation) || generation.fingerprint.headOffset() != start.headOffset()) {
+            if (generation.fingerprint.headOffset() != start.headOffset()) {
                 continue;
             }
             locate(generation);
-            if (!generation.isGone && generation.file.isSameFile(file)) {
+            if (!filter.test(generation) || (!generation.isGone && generation.file.isSameFile(file))) {
                 continue;
             }
             if (isArchiveOf(content, generation)) {
@@ -188,6 +201,29 @@ final class FileMatcher {
         generation.size = match.size();
     }
 
+    /** Like {@link #continueGeneration(Match, Generation)}, for a generation without a fingerprint. */
+    void continueUnreadGeneration(Generation generation, FileStatus file, @Nullable Generation replaced)
+            throws IOException {
+        if (replaced != null) {
+            table.remove(replaced.id);
+        }
+        located.add(generation);
+        assignFile(generation, file);
+    }
+
+    /** Only the open file shows how far a vanished generation has grown, and can give it the fingerprint of its archive. */
+    void readVanishedFile(Generation generation, LogFile content) throws IOException {
+        if (generation.isGone
+                && generation.file.inode() != FileStatus.NO_INODE
+                && content.getSize() > generation.size
+                && !content.isCompressedNow()
+                && content.contains(generation.fingerprint)) {
+            extendFingerprint(generation, content);
+            generation.size = generation.fingerprint.isEmpty() ? 0 : content.getSize();
+            table.put(generation);
+        }
+    }
+
     /** Reads the fingerprint of a generation that has not been shipped so far. */
     void extendFingerprint(Generation generation, LogFile content) throws IOException {
         Fingerprint known = generation.fingerprint;
@@ -203,15 +239,38 @@ final class FileMatcher {
         }
     }
 
+    /** Without content and birth time, only a continuous presence under the log's names identifies a generation. */
+    private static boolean canHaveReusedInode(FileStatus file, Generation generation) {
+        FileStatus known = generation.file;
+        return generation.fingerprint.isEmpty()
+                && !(known.hasBirthTime() && file.hasBirthTime())
+                && known.modifiedNs() != file.modifiedNs()
+                && (generation.isGone
+                        || !(RotationNames.isSameLog(known.path(), file.path())
+                                || RotationNames.resembles(known.path(), file.path())));
+    }
+
+    private void markAsGone(Generation generation) {
+        generation.hasVanished |= !generation.isGone;
+        generation.isGone = true;
+        table.put(generation);
+    }
+
     private void assignFile(Generation generation, FileStatus file) throws IOException {
-        if (!generation.file.isUnchanged(file)) {
+        boolean isChanged = !generation.file.isUnchanged(file);
+        if (isChanged || generation.isUnread()) {
             try (LogFile content = LogFile.open(file)) {
                 extendFingerprint(generation, content);
-                generation.size = content.isCompressed() ? Generation.UNKNOWN_SIZE : file.size();
+                generation.size = generation.fingerprint.isEmpty()
+                        ? 0
+                        : content.isCompressed() ? Generation.UNKNOWN_SIZE : file.size();
+                table.put(generation);
             } catch (AccessDeniedException e) {
-                generation.size = Generation.UNKNOWN_SIZE;
+                generation.size = file.size() == 0 ? 0 : Generation.UNKNOWN_SIZE;
             }
-            generation.problem = generation.status == Status.HELD ? generation.problem : null;
+        }
+        if (isChanged && generation.status != Status.HELD) {
+            generation.problem = null;
         }
         if (generation.file.inode() != file.inode()) {
             generation.previousInode = generation.file.inode();
@@ -219,6 +278,7 @@ final class FileMatcher {
         if (generation.isGone || !generation.file.equals(file)) {
             generation.file = file;
             generation.isGone = false;
+            generation.hasVanished = false;
             generation.hasUnknownEnd = false;
             table.put(generation);
         }
@@ -265,7 +325,7 @@ final class FileMatcher {
             boolean isContained = end.equals(fingerprint) || contains(content, fingerprint);
             return createMatch(
                     content, end.size(), generation, isContained ? Relation.CONTAINS : Relation.DIVERGES, isContained);
-        } else if (generation.isGone) {
+        } else if (generation.isGone || !Files.isReadable(generation.file.path())) {
             boolean isWithinHead = end.size() - end.headOffset() <= ReadPosition.FINGERPRINT_LENGTH;
             return createMatch(content, end.size(), generation, Relation.PREFIX, isWithinHead);
         }

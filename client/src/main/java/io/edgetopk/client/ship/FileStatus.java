@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The metadata of a regular file. The device number is left out, because it can change at a reboot.
  *
- * @param createdNs the birth time. A JDK or a file system that lacks it reports the modification time or 0.
+ * @param createdNs the birth time. It is 0 if the JDK or the file system lacks it.
  */
 record FileStatus(Path path, long inode, long size, long createdNs, long modifiedNs) {
     static final long NO_INODE = -1;
@@ -35,12 +36,15 @@ record FileStatus(Path path, long inode, long size, long createdNs, long modifie
         if (!Boolean.TRUE.equals(attributes.get("isRegularFile"))) {
             return null;
         }
-        return new FileStatus(
+        var status = new FileStatus(
                 path,
                 (Long) Objects.requireNonNull(attributes.get("ino")),
                 (Long) Objects.requireNonNull(attributes.get("size")),
                 ((FileTime) Objects.requireNonNull(attributes.get("creationTime"))).to(TimeUnit.NANOSECONDS),
                 ((FileTime) Objects.requireNonNull(attributes.get("lastModifiedTime"))).to(TimeUnit.NANOSECONDS));
+        return status.createdNs != status.modifiedNs || reportsBirthTimes(path.resolveSibling(""))
+                ? status
+                : status.withoutBirthTime();
     }
 
     /** Like {@link #read}, with the path that has no symbolic link. */
@@ -64,7 +68,11 @@ record FileStatus(Path path, long inode, long size, long createdNs, long modifie
     boolean isSameFile(@Nullable FileStatus other) {
         return other != null
                 && inode == other.inode
-                && (createdNs == other.createdNs || (createdNs == modifiedNs && other.createdNs == other.modifiedNs));
+                && (createdNs == other.createdNs || !hasBirthTime() || !other.hasBirthTime());
+    }
+
+    boolean hasBirthTime() {
+        return createdNs != 0;
     }
 
     /** Returns whether the file has at most been renamed. */
@@ -77,7 +85,26 @@ record FileStatus(Path path, long inode, long size, long createdNs, long modifie
         return modifiedNs == original.modifiedNs || modifiedNs == original.modifiedNs / SECOND_NS * SECOND_NS;
     }
 
+    /** Returns a status from which every file differs, so that the next scan reads the file. */
+    FileStatus withUnknownSize() {
+        return new FileStatus(path, inode, -1, createdNs, modifiedNs);
+    }
+
+    FileStatus withoutBirthTime() {
+        return new FileStatus(path, inode, size, 0, modifiedNs);
+    }
+
     FileStatus withoutInode() {
         return new FileStatus(path, NO_INODE, size, createdNs, modifiedNs);
+    }
+
+    /** A JDK without birth times reports the modification time instead, which a new file has too, but hardly its directory. */
+    private static boolean reportsBirthTimes(Path directory) throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
+            return !attributes.creationTime().equals(attributes.lastModifiedTime());
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 }

@@ -60,7 +60,10 @@ import org.jspecify.annotations.Nullable;
  * synced or else a space, and JSON. The file is replaced by its rows when it has doubled.
  */
 final class FileTable {
-    static final byte[] HEADER = "edgetopk ship state, version 5\n".getBytes(UTF_8);
+    static final byte[] HEADER = "edgetopk ship state, version 6\n".getBytes(UTF_8);
+
+    /** Such a table is read through {@link #migrateVersion5Row}, and replaced at its first change. */
+    static final byte[] VERSION_5_HEADER = "edgetopk ship state, version 5\n".getBytes(UTF_8);
 
     private static final int CHECKSUM_LENGTH = 8;
     private static final int MIN_COMPACTED_SIZE = 1 << 20;
@@ -132,11 +135,16 @@ final class FileTable {
     private long inode;
     private long size;
     private long compactedSize;
+    private boolean isVersion5;
 
     /** Creates the directory for its owner only, as the table has parts of the logs. It imports older state files. */
     FileTable(Path stateDirectory) throws IOException {
+        boolean isNew = !Files.exists(stateDirectory);
         PrivateDirectories.createOrRestrict(stateDirectory);
         directory = stateDirectory.toRealPath();
+        if (isNew && Files.isReadable(directory.resolve(".."))) {
+            syncDirectory(directory.resolve(".."));
+        }
         path = directory.resolve("files");
         lockPath = directory.resolve("files.lock");
         monitor = MONITORS.computeIfAbsent(directory, unused -> new Object());
@@ -265,6 +273,12 @@ final class FileTable {
         return FileChannel.open(file, Set.of(options), OWNER_ONLY);
     }
 
+    static void syncDirectory(Path directoryPath) throws IOException {
+        try (FileChannel entries = FileChannel.open(directoryPath)) {
+            entries.force(true);
+        }
+    }
+
     static IOException createCorruptionError(Path file) {
         return new IOException(file + " is corrupt; deleting it ships its files again from the start");
     }
@@ -310,10 +324,11 @@ final class FileTable {
         foreignChangeCount.incrementAndGet();
         long start = readsAll ? 0 : size;
         byte[] bytes = Channels.newInputStream(getChannel().position(start)).readAllBytes();
-        if (readsAll && !ByteArrays.startsWith(bytes, 0, bytes.length, HEADER)) {
+        isVersion5 = readsAll ? ByteArrays.startsWith(bytes, 0, bytes.length, VERSION_5_HEADER) : isVersion5;
+        if (readsAll && !isVersion5 && !ByteArrays.startsWith(bytes, 0, bytes.length, HEADER)) {
             inode = FileStatus.NO_INODE;
             throw new IOException(
-                    path + " is not a ship state file of version 5; a newer edgetopk may have written it");
+                    path + " is not a ship state file of version 5 or 6; a newer edgetopk may have written it");
         }
         var rows = new LinkedHashMap<String, Object>();
         var absentIds = new HashSet<String>(readsAll ? generations.keySet() : Set.of());
@@ -324,6 +339,9 @@ final class FileTable {
         absentIds.stream().filter(rowId -> !rows.containsKey(rowId)).forEach(this::remove);
         for (Object row : rows.values()) {
             if (row instanceof Generation generation) {
+                if (isVersion5) {
+                    migrateVersion5Row(generation);
+                }
                 addToIndexes(mergeRow(generations.get(generation.id), generation));
             } else if (row instanceof FollowedLog log) {
                 logs.put(log.id, mergeRow(logs.get(log.id), log));
@@ -358,6 +376,20 @@ final class FileTable {
         return validEnd;
     }
 
+    /** Version 5 tells neither an unknown birth time nor an unread content, nor how much of a file was ignored. */
+    private static void migrateVersion5Row(Generation generation) {
+        if (!generation.fingerprint.isEmpty() && generation.file.createdNs() == generation.file.modifiedNs()) {
+            generation.file = generation.file.withoutBirthTime();
+        }
+        if (generation.isUnread()) {
+            generation.size = 0;
+            generation.file = generation.file.withUnknownSize();
+        }
+        if (generation.status == Generation.Status.IGNORED && generation.progress.isEmpty()) {
+            generation.repeatedSize = generation.size;
+        }
+    }
+
     private static <T> T mergeRow(@Nullable T existing, T row) throws IOException {
         return existing == null ? row : MAPPER.updateValue(existing, row);
     }
@@ -365,7 +397,7 @@ final class FileTable {
     private void writeChanges(boolean needsSync) throws IOException {
         if (changedGenerations.isEmpty() && changedLogs.isEmpty() && removedIds.isEmpty()) {
             return;
-        } else if (size > 2 * compactedSize + MIN_COMPACTED_SIZE) {
+        } else if (isVersion5 || size > 2 * compactedSize + MIN_COMPACTED_SIZE) {
             replaceFile();
             return;
         }
@@ -404,12 +436,9 @@ final class FileTable {
             throw new IOException("cannot write " + temporary, e);
         }
         Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-        for (Path parent : List.of(directory, directory.resolve(".."))) {
-            try (FileChannel entries = FileChannel.open(parent)) {
-                entries.force(true);
-            }
-        }
+        syncDirectory(directory);
         openFile();
+        isVersion5 = false;
         size = getChannel().size();
         compactedSize = size;
         generationsByInode.clear();

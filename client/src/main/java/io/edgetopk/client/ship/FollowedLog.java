@@ -48,6 +48,9 @@ final class FollowedLog {
 
     boolean isAbsent = true;
 
+    /** It is a path of a pattern whose files are all gone. It is not watched until the pattern finds one of them again. */
+    boolean isDormant;
+
     /** No unknown generation was written before it. For a pattern, it is when that was first followed. */
     long observedNs;
 
@@ -55,6 +58,10 @@ final class FollowedLog {
 
     /** The earliest start of an interval that no longer fits into {@link #intervals}. A later file can be unshipped. */
     long droppedIntervalsStartNs = Long.MAX_VALUE;
+
+    boolean isOfPattern() {
+        return !argument.equals(path);
+    }
 
     void addInterval(Interval interval) {
         intervals.add(0, interval);

@@ -21,12 +21,24 @@ final class FollowedPaths {
     private final List<String> rotatedGlobs;
     private final URI siteUrl;
 
+    /** The arguments that are patterns, which is decided once. */
+    private final List<Path> patterns = new ArrayList<>();
+
     /** @param arguments absolute paths and patterns */
-    FollowedPaths(FileTable table, List<Path> arguments, List<String> rotatedGlobs, URI siteUrl) {
+    FollowedPaths(FileTable table, List<Path> arguments, List<String> rotatedGlobs, URI siteUrl) throws IOException {
         this.siteUrl = siteUrl;
         this.table = table;
         this.arguments = arguments;
         this.rotatedGlobs = rotatedGlobs;
+        for (Path argument : arguments) {
+            if (isPattern(argument)) {
+                Globs.checkFollowedPattern(argument);
+                patterns.add(argument);
+            }
+        }
+        for (String glob : rotatedGlobs) {
+            Globs.checkSyntax(Path.of(glob));
+        }
     }
 
     /** Returns the row of {@code path}, also if it was followed under another name of its directory, or null. */
@@ -53,10 +65,8 @@ final class FollowedPaths {
     /** Returns the directories in which a path of a pattern can appear. */
     List<Path> listPatternDirectories() throws IOException {
         var directories = new ArrayList<Path>();
-        for (Path argument : arguments) {
-            if (Directories.isPattern(argument)) {
-                directories.addAll(Directories.expandDirectories(Objects.requireNonNull(argument.getParent())));
-            }
+        for (Path pattern : patterns) {
+            directories.addAll(Directories.expandDirectories(Objects.requireNonNull(pattern.getParent())));
         }
         return directories;
     }
@@ -70,14 +80,14 @@ final class FollowedPaths {
     List<FollowedLog> listLogs() throws IOException {
         var logs = new LinkedHashMap<Path, FollowedLog>();
         for (Path argument : arguments) {
-            if (!Directories.isPattern(argument)) {
+            if (!patterns.contains(argument)) {
                 logs.put(argument, getArgumentLog(argument));
             }
         }
-        for (Path argument : arguments.stream().filter(Directories::isPattern).toList()) {
+        for (Path argument : patterns) {
             FollowedLog pattern = getArgumentLog(argument);
             table.getLogs().stream()
-                    .filter(log -> log.argument.equals(argument) && !log.equals(pattern))
+                    .filter(log -> log.argument.equals(argument) && !log.equals(pattern) && !log.isDormant)
                     .forEach(log -> logs.putIfAbsent(log.path, log));
             for (Path path : expandPattern(argument, logs.keySet())) {
                 if (!logs.containsKey(path)) {
@@ -90,6 +100,15 @@ final class FollowedPaths {
             }
         }
         return List.copyOf(logs.values());
+    }
+
+    /** A name with a wildcard stays what it has been followed as, whether or not a file has that name now. */
+    private boolean isPattern(Path argument) {
+        List<FollowedLog> logs = table.getLogs().stream()
+                .filter(log -> log.argument.equals(argument))
+                .toList();
+        return logs.stream().anyMatch(FollowedLog::isOfPattern)
+                || (Directories.isPattern(argument) && logs.stream().allMatch(log -> log.realPath == null));
     }
 
     /** Returns the matches that are no rotations, and the matching paths of which only a rotation or an archive exists. */
@@ -124,9 +143,10 @@ final class FollowedPaths {
         if (log == null) {
             log = new FollowedLog();
             log.observedNs = observedNs;
-        } else if (log.path.equals(path) && log.argument.equals(argument)) {
+        } else if (log.path.equals(path) && log.argument.equals(argument) && !log.isDormant) {
             return log;
         }
+        log.isDormant = false;
         log.path = path;
         log.argument = argument;
         table.put(log);

@@ -57,6 +57,7 @@ final class Follower implements Closeable {
     private final ExecutorService executor =
             Executors.newFixedThreadPool(MAX_CONCURRENCY, Follower::createDaemonThread);
     private final Map<FollowedLog, BatchSender> senders = new HashMap<>();
+    private final Map<Path, PatternCheck> patternChecks = new HashMap<>();
     private final Map<Generation, Long> problemTimesNs = new HashMap<>();
     private final Set<Generation> reportedProblems = new HashSet<>();
     private final Set<String> forgottenIds = new HashSet<>();
@@ -75,7 +76,7 @@ final class Follower implements Closeable {
         this.settings = settings;
         this.statistics = statistics;
         session = new SiteSession(client, table, settings);
-        paths = new FollowedPaths(table, arguments, settings.rotatedGlobs(), client.getUrl());
+        paths = table.compute(() -> new FollowedPaths(table, arguments, settings.rotatedGlobs(), client.getUrl()));
         // A path that was an argument, and now matches a pattern, no longer has a sender of its own.
         table.update(() -> {
             List<FollowedLog> before = table.getLogs().stream()
@@ -240,8 +241,12 @@ final class Follower implements Closeable {
                         .filter(query -> query != null && !query.isEmpty())
                         .reduce((first, second) -> second)
                         .orElse(""));
-                senders.computeIfAbsent(
-                        log, unused -> new BatchSender(client, log.path.toString(), format, settings, statistics));
+                if (!senders.containsKey(log)) {
+                    senders.put(
+                            log,
+                            new BatchSender(
+                                    client, log.path.toString(), format, getPatternCheck(log), settings, statistics));
+                }
                 hasRead |= members.size() > 1;
             }
         }
@@ -251,6 +256,22 @@ final class Follower implements Closeable {
             positionsReadNs = System.nanoTime();
         }
         return hasRead;
+    }
+
+    /** Returns what the paths of the log's argument have shown about the options. */
+    private PatternCheck getPatternCheck(FollowedLog log) throws IOException {
+        if (!log.isOfPattern()) {
+            return new PatternCheck(false);
+        } else if (!patternChecks.containsKey(log.argument)) {
+            String query = settings.format().toQuery();
+            boolean isRestart = table.compute(() -> table.getLogs().stream()
+                    .filter(other -> other.argument.equals(log.argument))
+                    .flatMap(other -> table.listMembers(other).stream())
+                    .map(member -> member.findProgress(session.getLogId()))
+                    .anyMatch(progress -> progress != null && query.equals(progress.format)));
+            patternChecks.put(log.argument, new PatternCheck(isRestart));
+        }
+        return Objects.requireNonNull(patternChecks.get(log.argument));
     }
 
     /** Returns the open generations of each log, oldest first. One that two logs share belongs to the first. */
@@ -297,7 +318,9 @@ final class Follower implements Closeable {
                     closeCursor(cursor, file, null);
                 }
             } catch (InvalidContentException e) {
-                if (cursor.isLive()) {
+                if (cursor.isLive()
+                        && !table.compute(() ->
+                                table.listLogs(cursor.getGeneration()).stream().allMatch(FollowedLog::isOfPattern))) {
                     throw new IOException("cannot follow " + cursor.getName(), e);
                 }
                 closeCursor(cursor, file, e.getMessage());

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Generation {
     static final long UNKNOWN_SIZE = Long.MAX_VALUE;
 
+    /** The {@link #problem} that ends without a change of the file's {@link FileStatus}. */
+    static final String PERMISSION_PROBLEM = "permission to read it is denied";
+
     enum Status {
         ACTIVE,
         /** It was rotated before its log was followed. A run that names it ships it. */
@@ -92,6 +95,11 @@ final class Generation {
     transient long previousInode = FileStatus.NO_INODE;
 
     boolean isGone;
+
+    /** It is gone, and its log has not been scanned since. The scan of any log, or a run that names a file, can find that. */
+    boolean hasVanished;
+
+    /** The size of the content, or {@link #UNKNOWN_SIZE}. It is 0 only if a read has found no text. */
     long size;
 
     /** It vanished from a followed path while nothing watched it, so it can have had more than {@link #size}. */
@@ -104,7 +112,7 @@ final class Generation {
     @Nullable
     String problem;
 
-    /** If it is held at the followed path, how much of it can have been counted. */
+    /** If it is held or ignored, how much of it can have been counted. */
     long repeatedSize;
 
     /** When it was held for lack of proof that it is new, or 0 if its content is the reason. */
@@ -139,7 +147,17 @@ final class Generation {
     }
 
     boolean hasUnshippedLines(@Nullable String logId) {
-        return status == Status.ACTIVE && !fingerprint.isEmpty() && getResumeOffset(logId) < size;
+        return status == Status.ACTIVE && getResumeOffset(logId) < size;
+    }
+
+    /** Returns whether the content has no fingerprint because it has not been read, and not because it is empty. */
+    boolean isUnread() {
+        return fingerprint.isEmpty() && size != 0;
+    }
+
+    /** Returns whether the generation is known to be no copy of another. */
+    boolean isDecided() {
+        return status != Status.HELD && status != Status.COPY;
     }
 
     /** Returns why lines can be missing at the site's log until the operator decides, or null. */

@@ -45,14 +45,11 @@ public final class HeldFiles {
     public void ignoreFile(Path path) throws IOException {
         table.update(() -> {
             for (Generation generation : findGenerations(path, HeldFiles::hasProblem)) {
-                FileStatus file = table.isLive(generation) ? FileStatus.read(generation.file.path()) : null;
-                generation.status = file == null ? Status.IGNORED : Status.ACTIVE;
-                generation.problem = null;
-                if (file != null) {
-                    try (LogFile content = LogFile.open(file)) {
-                        generation.startOffset = content.findLineStart(generation.repeatedSize);
-                    }
+                if (generation.status == Status.HELD && !table.isLive(generation)) {
+                    generation.repeatedSize = generation.size;
                 }
+                generation.status = Status.IGNORED;
+                generation.problem = null;
                 table.put(generation);
             }
         });

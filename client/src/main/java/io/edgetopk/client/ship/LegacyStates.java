@@ -80,7 +80,8 @@ final class LegacyStates {
                     .toList()) {
                 checkIsUnused(replaceExtension(path, ".lock"));
                 // After the table has been deleted, the marker of an imported file is left.
-                if (!Arrays.equals(Files.readAllBytes(path), FileTable.HEADER)) {
+                byte[] content = Files.readAllBytes(path);
+                if (!Arrays.equals(content, FileTable.HEADER) && !Arrays.equals(content, FileTable.VERSION_5_HEADER)) {
                     files.add(Objects.requireNonNull(FileStatus.read(path)));
                 }
             }
@@ -290,7 +291,7 @@ final class LegacyStates {
         }
         if (!position.hasContent()) {
             // The first scan then reads its fingerprint.
-            generation.file = new FileStatus(source, cursor.inode(), -1, cursor.createdNs(), cursor.modifiedNs());
+            generation.file = file.withUnknownSize();
         }
         return generation;
     }

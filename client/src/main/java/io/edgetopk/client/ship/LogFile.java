@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,11 @@ final class LogFile implements Closeable {
 
     /** The JDK reads through a direct buffer of the requested size, which should stay in the CPU's cache. */
     private static final int MAX_READ_SIZE = 1 << 17;
+
+    private static final int MAX_CACHED_FINGERPRINT_COUNT = 4096;
+    private static final Map<ArchivePrefix, Fingerprint> ARCHIVE_FINGERPRINTS = new ConcurrentHashMap<>();
+
+    private record ArchivePrefix(FileStatus file, long presentSize, long textLength) {}
 
     private final FileStatus status;
     private final FileChannel channel;
@@ -53,6 +60,11 @@ final class LogFile implements Closeable {
 
     boolean isCompressed() {
         return compression != null;
+    }
+
+    /** Like {@link #isCompressed}, also for a file that was empty when it was opened. */
+    boolean isCompressedNow() throws IOException {
+        return InputDecoder.readCompression(new ChannelInput(0)) != null;
     }
 
     /** Returns the present size of the file, compressed or not. */
@@ -102,7 +114,7 @@ final class LogFile implements Closeable {
     /** Returns the fingerprint of the whole content. It has no checksum unless the file is an archive. */
     Fingerprint readEndFingerprint() throws IOException {
         if (isCompressed()) {
-            return readFingerprint(Long.MAX_VALUE);
+            return readArchiveFingerprint(Long.MAX_VALUE);
         }
         long size = getSize();
         Fingerprint start = readFingerprint(ReadPosition.FINGERPRINT_LENGTH);
@@ -114,11 +126,16 @@ final class LogFile implements Closeable {
 
     /** Returns whether the content has the head and the tail of {@code fingerprint}. */
     boolean contains(Fingerprint fingerprint) throws IOException {
-        return fingerprint.isEmpty()
-                || (readText(fingerprint.headOffset(), fingerprint.head().length())
-                                .equals(fingerprint.head())
-                        && Fingerprint.computeChecksum(readTail(fingerprint, fingerprint.size()))
-                                == fingerprint.tailChecksum());
+        if (fingerprint.isEmpty()) {
+            return true;
+        } else if (!readText(fingerprint.headOffset(), fingerprint.head().length())
+                .equals(fingerprint.head())) {
+            return false;
+        } else if (isCompressed()) {
+            Fingerprint own = readArchiveFingerprint(fingerprint.size() - fingerprint.headOffset());
+            return own.size() == fingerprint.size() && own.tailChecksum() == fingerprint.tailChecksum();
+        }
+        return Fingerprint.computeChecksum(readTail(fingerprint, fingerprint.size())) == fingerprint.tailChecksum();
     }
 
     /** Returns the offset after the last line feed that is shortly before {@code offset}, or else {@code offset}. */
@@ -168,6 +185,20 @@ final class LogFile implements Closeable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    /** An archive that is held, or is a copy, is compared at each scan, and is decompressed only for the first. */
+    private Fingerprint readArchiveFingerprint(long textLength) throws IOException {
+        var key = new ArchivePrefix(status, getSize(), textLength);
+        Fingerprint fingerprint = ARCHIVE_FINGERPRINTS.get(key);
+        if (fingerprint == null) {
+            fingerprint = readFingerprint(textLength);
+            if (ARCHIVE_FINGERPRINTS.size() >= MAX_CACHED_FINGERPRINT_COUNT) {
+                ARCHIVE_FINGERPRINTS.clear();
+            }
+            ARCHIVE_FINGERPRINTS.put(key, fingerprint);
+        }
+        return fingerprint;
     }
 
     private String readTail(Fingerprint start, long endOffset) throws IOException {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,7 @@ final class LogScan {
      * @param lastPollNs when the watcher last saw the path as the table has it, or null at its start
      * @param lastSize the size of the path's generation then, if the file has become smaller since, and otherwise -1
      * @param openedFiles the files that the path has had since the last scan
+     * @param openGenerations the files from which generations are shipped
      * @param renamedPaths names that the file system has reported for files that left the path
      * @param otherLivePaths the real paths of all followed files
      */
@@ -42,6 +43,7 @@ final class LogScan {
             @Nullable Long lastPollNs,
             long lastSize,
             List<LogFile> openedFiles,
+            Map<Generation, LogFile> openGenerations,
             Set<Path> renamedPaths,
             Set<Path> otherLivePaths) {}
 
@@ -54,16 +56,20 @@ final class LogScan {
     private final List<String> notices = new ArrayList<>();
     private final boolean isRunning;
 
+    /** Whether the path has appeared after the first listing of its pattern, and this is its first scan. */
+    private final boolean isNewPathOfPattern;
+
     /** The generation that the path had at the last scan. */
     private final @Nullable Generation previous;
-
-    /** The members whose files have vanished since the last scan. */
-    private final List<Generation> vanished = new ArrayList<>();
 
     /** The files that need a decision, each with the generation that it has so far. */
     private final Map<FileStatus, @Nullable Generation> undecided = new LinkedHashMap<>();
 
     private final List<FileStatus> examinedFiles = new ArrayList<>();
+    private boolean hasUnreadableFiles;
+
+    /** The time of the oldest generation that this scan has taken over from a path that is no longer followed. */
+    private long takenOverNs = Long.MAX_VALUE;
 
     LogScan(FileTable table, FollowedLog log, Observation observation, Directories directories, ShipSettings settings)
             throws IOException {
@@ -72,6 +78,8 @@ final class LogScan {
         this.observation = observation;
         this.settings = settings;
         isRunning = observation.lastPollNs() != null;
+        isNewPathOfPattern =
+                log.isOfPattern() && log.rotatedGlobs == null && log.realPath == null && log.observedNs != 0;
         previous = table.getGeneration(log.liveId);
         rotatedFiles = new RotatedFiles(table, log, observation, directories, settings.rotatedGlobs());
         matcher = new FileMatcher(table, settings.format(), directories, false);
@@ -92,6 +100,11 @@ final class LogScan {
         return examinedFiles;
     }
 
+    /** Returns whether the permission to read a rotated file was denied. Its status does not show when that ends. */
+    boolean hasUnreadableFiles() {
+        return hasUnreadableFiles;
+    }
+
     void run() throws IOException {
         FileStatus live = observation.live();
         FileStatus previousFile = previous == null ? null : previous.file;
@@ -99,18 +112,16 @@ final class LogScan {
         boolean isFirstScan = log.rotatedGlobs == null && log.observedNs == 0;
         boolean hasNewNames = !settings.rotatedGlobs().equals(log.rotatedGlobs)
                 || (live != null && !live.path().equals(log.realPath));
-        if (previous != null && observation.lastSize() >= 0 && previous.file.isSameFile(live)) {
+        if (previous != null
+                && observation.lastSize() >= 0
+                && !previous.fingerprint.isEmpty()
+                && previous.file.isSameFile(live)) {
             previous.size = observation.lastSize();
             matcher.detachFile(previous);
-            vanished.add(previous);
         }
-        Set<Generation> goneBefore =
-                table.listMembers(log).stream().filter(member -> member.isGone).collect(Collectors.toSet());
         addOpenedFiles();
         for (Generation member : table.listMembers(log)) {
-            if (!goneBefore.contains(member) && !matcher.locate(member)) {
-                vanished.add(member);
-            }
+            locateMember(member);
         }
         Generation current = live == null ? null : matcher.findByInode(live);
         boolean hasSameFile = previousFile != null && !log.isAbsent && previousFile.isSameFile(live);
@@ -131,9 +142,8 @@ final class LogScan {
 
         // A file that was empty or had only a header can have become a copy.
         boolean needsDecision = current == null
-                || (current.status == Status.ACTIVE
-                        ? canBeRefilled && current.equals(previous) && current.getResumeOffset(null) == 0
-                        : current.status != Status.IGNORED);
+                || current.status != Status.ACTIVE
+                || (canBeRefilled && current.equals(previous) && current.getResumeOffset(null) == 0);
         if (live != null && needsDecision) {
             Generation continued = continueInLiveFile(live, current);
             needsDecision = Objects.equals(continued, current);
@@ -141,6 +151,10 @@ final class LogScan {
         }
         listUndecidedFiles();
         assignSuccessors(hasSameFile && isReplaced);
+        assignSuccessorsByTime();
+        if (previous != null && previous.status == Status.IGNORED && !previous.isGone && !log.isAbsent && isReplaced) {
+            resolveLiveFile(previous.file, previous); // It can have got new lines before it left the path.
+        }
         if (live != null && needsDecision) {
             current = resolveLiveFile(live, current);
         }
@@ -150,14 +164,10 @@ final class LogScan {
             }
         }
         long excludedBeforeNs =
-                isFirstScan ? Long.MAX_VALUE : hasNewNames ? Math.min(log.observedNs, log.droppedIntervalsStartNs) : 0;
+                isFirstScan ? takenOverNs : hasNewNames ? Math.min(log.observedNs, log.droppedIntervalsStartNs) : 0;
         log.liveId = current == null ? log.liveId : current.id;
         log.isAbsent = live == null;
-        if (isReplaced
-                && previous != null
-                && vanished.contains(previous)
-                && previous.isGone
-                && previous.status == Status.ACTIVE) {
+        if (isReplaced && previous != null && previous.hasVanished && previous.status == Status.ACTIVE) {
             previous.hasUnknownEnd = !isRunning;
             if (isRunning && live != null && previous.hasRecords) {
                 notices.add(
@@ -173,6 +183,13 @@ final class LogScan {
             current.sequence = 0;
             addMember(current);
         }
+        for (Generation member : table.listMembers(log)) {
+            if (member.hasVanished) {
+                member.hasVanished = false;
+                table.put(member);
+            }
+        }
+        matcher.checkLocatedFiles();
         if (isFirstScan || isReplaced || canBeRefilled || hasNewNames || !isRunning) {
             log.observedNs = live != null
                     ? live.modifiedNs()
@@ -183,11 +200,46 @@ final class LogScan {
         }
     }
 
+    /** Finds the file of {@code member}, and withdraws a decision that its new content contradicts. */
+    private void locateMember(Generation member) throws IOException {
+        boolean wasEmpty = member.fingerprint.isEmpty() && member.size == 0;
+        FileStatus before = member.file;
+        LogFile open = observation.openGenerations().get(member);
+        if (!matcher.locate(member) && open != null) {
+            matcher.readVanishedFile(member, open);
+        }
+        if (member.status == Status.HELD && member.unprovenSinceNs != 0 && rotatedFiles.isOfNeighbor(member.file)) {
+            member.logIds.remove(log.id); // The other log had no live file when this one was held.
+            table.put(member);
+            if (member.logIds.isEmpty()) {
+                table.remove(member.id);
+            }
+            return;
+        } else if (member.isGone || before.isUnchanged(member.file) || before.size() < 0) {
+            return;
+        }
+        boolean isArchive = member.size == Generation.UNKNOWN_SIZE || RotationNames.isArchive(member.file.path());
+        if (member.status == Status.EXCLUDED && !isArchive && member.file.size() > before.size()) {
+            setStatus(member, Status.HELD, "it is named like an older rotation of " + log.path + ", but it grows", 0);
+        } else if (wasEmpty && !RotationNames.isArchive(before.path()) && isCompressed(member.file)) {
+            table.remove(member.id); // It was the temporary file of a compression, and no log.
+        }
+    }
+
+    private static boolean isCompressed(FileStatus file) throws IOException {
+        try (LogFile content = LogFile.open(file)) {
+            return content.isCompressed();
+        } catch (AccessDeniedException e) {
+            return false;
+        }
+    }
+
     /** A file that has left the path before a scan succeeded is a generation too. */
     private void addOpenedFiles() throws IOException {
         for (LogFile content : observation.openedFiles()) {
             FileStatus file = content.getStatus();
             if (!file.isSameFile(observation.live())
+                    && !content.isCompressedNow()
                     && table.listByInode(file.inode()).stream().noneMatch(known -> known.file.isSameFile(file))) {
                 addOpenedFile(content);
             }
@@ -217,30 +269,36 @@ final class LogScan {
         }
         var generation = new Generation();
         generation.file = file;
-        generation.size = content.getSize();
         matcher.extendFingerprint(generation, content);
+        generation.size = generation.fingerprint.isEmpty() ? 0 : content.getSize();
         setStatus(generation, problem == null ? Status.ACTIVE : Status.HELD, problem, 0);
     }
 
     private void listUndecidedFiles() throws IOException {
         long searchStartNs = table.listMembers(log).stream()
-                .filter(member -> member.isGone && (member.hasUnknownEnd || vanished.contains(member)))
+                .filter(member -> member.hasVanished || (member.isGone && member.hasUnknownEnd))
                 .mapToLong(member -> member.file.modifiedNs() - CLOCK_TOLERANCE_NS)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        for (FileStatus file : rotatedFiles.listFiles(other -> other.modifiedNs() >= searchStartNs
+        for (FileStatus listed : rotatedFiles.listFiles(other -> other.modifiedNs() >= searchStartNs
                 || rotatedFiles.isRotated(other)
                 || table.listByInode(other.inode()).stream().anyMatch(known -> known.logIds.contains(log.id))
                 || rotatedFiles.canBeRotated(other))) {
-            boolean isRotated = rotatedFiles.isRotated(file);
+            // The listing is older than the search for the members, one of which this file can have replaced since.
+            FileStatus file = FileStatus.read(listed.path());
+            boolean isRotated = rotatedFiles.isRotated(listed);
+            if (file == null || file.inode() != listed.inode()) {
+                throw new NoSuchFileException(listed.path().toString());
+            }
+            hasUnreadableFiles |= isRotated && !Files.isReadable(file.path());
             Generation own = matcher.findByInode(file);
-            if (own != null && own.logIds.isEmpty() && isRotated) {
+            if (own != null && table.listLogs(own).isEmpty() && isRotated) {
                 addMember(own);
             }
             if (isRotated || (own != null && own.logIds.contains(log.id))) {
                 examinedFiles.add(file);
             }
-            if (own == null || own.status == Status.HELD || own.status == Status.COPY) {
+            if (own == null || !own.isDecided()) {
                 undecided.put(file, own);
             }
         }
@@ -253,10 +311,11 @@ final class LogScan {
             FileStatus file = entry.getKey();
             Generation own = entry.getValue();
             if (Files.isReadable(file.path()) && rotatedFiles.findPlainSibling(file) == null) {
-                matches.addAll(matcher.listMatches(file, other -> other.isGone && (own == null || isDecided(other))));
+                matches.addAll(matcher.listMatches(file, other -> other.isGone && (own == null || other.isDecided())));
             }
         }
-        matches.sort(Comparator.<Match, Boolean>comparing(match -> !isDecided(match.generation()))
+        matches.sort(Comparator.<Match, Boolean>comparing(
+                        match -> !match.generation().isDecided())
                 .thenComparing(match -> isForeign(match.generation()))
                 .thenComparing(
                         match -> !rotatedFiles.isRotated(match.file()) && !rotatedFiles.resemblesLog(match.file()))
@@ -273,8 +332,9 @@ final class LogScan {
         for (Match match : matches) {
             Generation generation = match.generation();
             FileStatus file = match.file();
-            boolean wasLive =
-                    generation.equals(previous) && (vanished.contains(generation) || generation.hasUnknownEnd);
+            boolean wasLive = (generation.equals(previous) && (generation.hasVanished || generation.hasUnknownEnd))
+                    || (generation.hasVanished && rotatedFiles.isLivePath(generation.file.path()))
+                    || rotatedFiles.appearedAfter(generation, file, undecided.get(file));
             boolean isNamed = rotatedFiles.isRotated(file) || rotatedFiles.canBeRotated(file);
             // copytruncate loses the lines that are written after its copy, so the copy can be the shorter one.
             boolean isSuccessor = match.relation() == Relation.PREFIX
@@ -285,11 +345,11 @@ final class LogScan {
                                             && !isForeign(generation)
                                             && (wasLive
                                                     || file.hasTimeOf(generation.file)
-                                                    || (vanished.contains(generation)
+                                                    || (generation.hasVanished
                                                             && (!rotatedFiles.canBeNew(file)
                                                                     || (!match.hasRecords()
                                                                             && match.size() == generation.size))))));
-            if (isSuccessor && generation.isGone && undecided.containsKey(file)) {
+            if (isSuccessor && generation.isGone && !awaitsOtherScan(generation) && undecided.containsKey(file)) {
                 if (match.size() < generation.size
                         && generation.hasUnshippedLines(null)
                         && generation.size != Generation.UNKNOWN_SIZE) {
@@ -300,8 +360,8 @@ final class LogScan {
                 if (wasLive && isTruncated) {
                     copyPath = file.path();
                 }
-                if (generation.logIds.isEmpty()) {
-                    addMember(generation);
+                if (table.listLogs(generation).isEmpty() || (isNamed && !isWatched(generation))) {
+                    takeOver(generation);
                 }
             }
         }
@@ -309,11 +369,33 @@ final class LogScan {
             // The copy was held before the truncation, and has been compressed since.
             if (match.file().path().equals(copyPath)
                     && match.relation() == Relation.CONTAINS
-                    && match.generation().isGone
                     && match.generation().status == Status.HELD
-                    && vanished.contains(match.generation())) {
+                    && match.generation().hasVanished) {
                 table.remove(match.generation().id);
             }
+        }
+    }
+
+    /** A generation that vanished unread or empty has no fingerprint. Only its modification time identifies its archive. */
+    private void assignSuccessorsByTime() throws IOException {
+        for (Generation member : table.listMembers(log)) {
+            boolean isSought = member.isUnread() || (member.fingerprint.isEmpty() && member.hasVanished);
+            for (FileStatus file : isSought ? List.copyOf(undecided.keySet()) : List.<FileStatus>of()) {
+                if (member.isGone
+                        && file.hasTimeOf(member.file)
+                        && rotatedFiles.isRotated(file)
+                        && (member.isUnread() || isEmptyArchive(file))) {
+                    matcher.continueUnreadGeneration(member, file, undecided.remove(file));
+                }
+            }
+        }
+    }
+
+    private static boolean isEmptyArchive(FileStatus file) throws IOException {
+        try (LogFile content = LogFile.open(file)) {
+            return content.isCompressed() && content.readFingerprint(1).isEmpty();
+        } catch (AccessDeniedException e) {
+            return false;
         }
     }
 
@@ -323,11 +405,20 @@ final class LogScan {
             Generation other = match.generation();
             boolean wasReplaced = other.equals(previous) && other.file.inode() != FileStatus.NO_INODE;
             if (match.relation() == Relation.CONTAINS
-                    && match.isDistinctive()
-                    && (match.isTimed() || isNumberedCopy(match) || other.logIds.isEmpty() || wasReplaced)) {
+                    && !awaitsOtherScan(other)
+                    && (match.isDistinctive()
+                            ? match.isTimed()
+                                    || isNumberedCopy(match)
+                                    || other.logIds.isEmpty()
+                                    || wasReplaced
+                                    || canBeMoved(match)
+                            : canBeMoved(match) && live.hasTimeOf(other.file))) {
                 notices.add(log.path + " is a new file that begins with the lines of "
                         + (wasReplaced ? "the previous one" : other.file.path()) + ". Only its other lines count");
                 matcher.continueGeneration(match, own);
+                if (!isWatched(other)) {
+                    takeOver(other);
+                }
                 return other;
             }
         }
@@ -339,9 +430,10 @@ final class LogScan {
         String problem = null;
         long startOffset = 0;
         long repeatedSize = 0;
+        boolean isCopy = false;
         for (Match match : matcher.listMatches(live, other -> other.status == Status.ACTIVE)) {
             Generation other = match.generation();
-            if (isForeign(other)) {
+            if (isForeign(other) && !canBeMoved(match)) {
                 if (match.isTimed() && match.isCopy()) {
                     notices.add(log.path + " counts as a log of its own, although " + match.describe());
                 }
@@ -365,6 +457,7 @@ final class LogScan {
             } else if (problem == null
                     && (match.isTimed()
                             || isNumberedCopy(match)
+                            || canBeMoved(match)
                             || (wasLive
                                     && other.isGone
                                     && (match.isDistinctive()
@@ -372,6 +465,7 @@ final class LogScan {
                                                     && match.hasRecords()
                                                     && match.relation() == Relation.CONTAINS))))) {
                 problem = match.describe();
+                isCopy = match.relation() != Relation.DIVERGES;
                 repeatedSize = match.relation() != Relation.CONTAINS
                         ? live.size()
                         : other.isGone ? other.getResumeOffset(null) : other.size;
@@ -379,9 +473,21 @@ final class LogScan {
         }
         Generation generation = own == null ? matcher.addGeneration(live, Status.ACTIVE) : own;
         generation.startOffset = Math.max(generation.startOffset, startOffset);
-        if (generation.status != Status.HELD || generation.unprovenSinceNs != 0) {
-            generation.repeatedSize = Math.min(repeatedSize, live.size());
+        repeatedSize = Math.min(repeatedSize, live.size());
+        if (generation.status != Status.IGNORED
+                && (generation.status != Status.HELD || generation.unprovenSinceNs != 0)) {
+            generation.repeatedSize = repeatedSize;
             setStatus(generation, problem == null ? Status.ACTIVE : Status.HELD, problem, 0);
+        } else if (isCopy && repeatedSize > generation.repeatedSize) { // The copy was incomplete.
+            generation.repeatedSize = repeatedSize;
+            table.put(generation);
+        }
+        if (generation.status == Status.IGNORED && live.size() > generation.repeatedSize) {
+            try (LogFile content = LogFile.open(live)) {
+                generation.startOffset =
+                        Math.max(generation.startOffset, content.findLineStart(generation.repeatedSize));
+            }
+            setStatus(generation, Status.ACTIVE, null, 0);
         }
         return generation;
     }
@@ -399,7 +505,10 @@ final class LogScan {
             return;
         }
         Interval proof = rotatedFiles.findProof(file, own);
-        boolean isOld = predatesNames && proof == null && (own == null || own.status != Status.HELD);
+        // The pattern has just found the archive. It counts whatever its time is, as a plain file does.
+        boolean isNewArchive = isNewPathOfPattern
+                && RotationNames.differOnlyInCompression(file.path(), Directories.resolveDirectory(log.path));
+        boolean isOld = predatesNames && proof == null && !isNewArchive && (own == null || own.status != Status.HELD);
         String readProblem = findReadProblem(file);
         if (readProblem != null) {
             // An archive in another format has the time of the generation that it replaces.
@@ -409,9 +518,12 @@ final class LogScan {
             }
             return;
         }
-        for (Match match : matcher.listMatches(
-                file, other -> other.status != Status.COPY && !isForeign(other) && (isDecided(other) || own == null))) {
+        for (Match match :
+                matcher.listMatches(file, other -> other.status != Status.COPY && (other.isDecided() || own == null))) {
             Generation other = match.generation();
+            if (isForeign(other) && (!match.isDistinctive() || rotatedFiles.hasOwnName(file))) {
+                continue;
+            }
             boolean isOfLiveFile = other.equals(current);
             boolean canBeCopy = match.relation() != Relation.DIVERGES && match.size() <= other.size;
             if (match.isCopy() && !canBeCopy && !other.isGone && !table.isLive(other)) {
@@ -441,15 +553,18 @@ final class LogScan {
             return;
         }
         Generation replaced = proof == null ? null : table.getGeneration(proof.previousId());
-        if (replaced != null && replaced.hasUnknownEnd && !replaced.hasRecords) {
+        if (replaced != null && replaced.isGone && !replaced.hasRecords) {
             replaced.hasUnknownEnd = false; // It had no fingerprint by which to find it.
+            replaced.size = Math.min(replaced.size, replaced.getResumeOffset(null));
             table.put(replaced);
         }
         // An empty file can be a copy that has just been started, or get the late writes of a renamed log.
         if (RotationNames.isArchive(file.path())
                 ? file.size() >= InputDecoder.MAGIC_LENGTH
                 : (file.size() > 0 || isAfterRename(proof))) {
-            Status status = proof != null ? Status.ACTIVE : isOld ? Status.EXCLUDED : Status.HELD;
+            Status status = proof != null || (isNewArchive && own == null)
+                    ? Status.ACTIVE
+                    : isOld ? Status.EXCLUDED : Status.HELD;
             decide(
                     file,
                     own,
@@ -474,7 +589,7 @@ final class LogScan {
     /** Returns whether a file with few or constant lines can be the generation that it matches. */
     private boolean canBeRepeated(Match match, boolean canBeCopy, boolean isOfLiveFile, @Nullable Interval proof) {
         if (match.generation().isGone) {
-            return match.relation() == Relation.CONTAINS && vanished.contains(match.generation());
+            return match.relation() == Relation.CONTAINS && match.generation().hasVanished;
         }
         return canBeCopy && (proof == null || (isOfLiveFile && !isAfterRename(proof)));
     }
@@ -501,7 +616,7 @@ final class LogScan {
                 return null;
             }
         } catch (AccessDeniedException e) {
-            return "permission to read it is denied";
+            return Generation.PERMISSION_PROBLEM;
         } catch (InvalidContentException e) {
             return e.getMessage();
         }
@@ -516,7 +631,7 @@ final class LogScan {
             return;
         } else if (own != null && own.status == status && (status != Status.HELD || problem.equals(own.problem))) {
             return;
-        } else if (status == Status.EXCLUDED && log.rotatedGlobs != null) {
+        } else if (status == Status.EXCLUDED && (log.rotatedGlobs != null || isNewPathOfPattern)) {
             notices.add(
                     file.path()
                             + " is left out, as it is older than the followed log. If it has not been counted, ship it without --follow");
@@ -548,7 +663,36 @@ final class LogScan {
         return !logs.isEmpty() && logs.stream().noneMatch(other -> other.argument.equals(log.argument));
     }
 
-    private static boolean isDecided(Generation generation) {
-        return generation.status != Status.HELD && generation.status != Status.COPY;
+    /** Returns whether {@code generation} belongs to this log, or to another that has a followed file. */
+    private boolean isWatched(Generation generation) {
+        return table.listLogs(generation).stream()
+                .anyMatch(other ->
+                        other.equals(log) || observation.otherLivePaths().contains(other.realPath));
+    }
+
+    /** Returns whether the log of {@code generation} has yet to search its own rotations for it. */
+    private boolean awaitsOtherScan(Generation generation) {
+        return generation.hasVanished && !generation.logIds.contains(log.id) && isWatched(generation);
+    }
+
+    /** Returns whether the file can be the live file of a path that is no longer followed, moved to another file system. */
+    private boolean canBeMoved(Match match) {
+        Generation other = match.generation();
+        return match.relation() == Relation.CONTAINS
+                && match.hasRecords()
+                && other.hasVanished
+                && isForeign(other)
+                && table.isLive(other)
+                && !isWatched(other)
+                && other.file.path().endsWith(match.file().path().getFileName());
+    }
+
+    /** Moves {@code generation} to this log from one that has lost its file. */
+    private void takeOver(Generation generation) {
+        if (isForeign(generation)) {
+            takenOverNs = Math.min(takenOverNs, generation.file.modifiedNs());
+            generation.logIds.clear();
+        }
+        addMember(generation);
     }
 }

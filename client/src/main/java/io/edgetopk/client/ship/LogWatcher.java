@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,10 @@ final class LogWatcher implements Closeable {
         @Nullable
         FileStatus realStatus;
 
+        /** A compressed file at a path of a pattern. It is no live file, and the scan takes it for a rotated one. */
+        @Nullable
+        FileStatus archiveStatus;
+
         Fingerprint liveEnd = Fingerprint.EMPTY;
 
         @Nullable
@@ -80,6 +85,7 @@ final class LogWatcher implements Closeable {
     private volatile @Nullable Long completeAtNs;
     private long nextCheckNs = System.nanoTime();
     private long foreignChangeCount;
+    private boolean hasDormantLog;
 
     LogWatcher(FileTable table, SiteSession session, FollowedPaths paths, ShipSettings settings) {
         this.table = table;
@@ -136,7 +142,7 @@ final class LogWatcher implements Closeable {
             foreignChangeCount = table.getForeignChangeCount();
         }
         Set<Path> changedDirectories = isCheckDue ? events.takeChangedDirectories() : Set.of();
-        if (hasEvents || scansAll || !changedDirectories.isEmpty()) {
+        if (hasEvents || scansAll || hasDormantLog || !changedDirectories.isEmpty()) {
             updateLogs();
         }
         var livePaths = new HashSet<Path>();
@@ -178,6 +184,7 @@ final class LogWatcher implements Closeable {
 
     private void updateLogs() throws IOException {
         logs = table.compute(paths::listLogs);
+        hasDormantLog = false;
         watches.keySet().retainAll(Set.copyOf(logs));
         logs.forEach(log -> watches.computeIfAbsent(log, Watch::new));
         var directories = new HashSet<>(paths.listPatternDirectories());
@@ -227,7 +234,7 @@ final class LogWatcher implements Closeable {
         } catch (NoSuchFileException | ClosedChannelException e) {
             watch.needsScan = true; // The scan finds that the path has changed.
         } catch (AccessDeniedException e) {
-            if (watch.lastPollNs == null && watch.log.argument.equals(watch.log.path)) {
+            if (watch.lastPollNs == null && !watch.log.isOfPattern()) {
                 throw new IOException("cannot follow " + watch.log.path, e);
             } else if (!watch.isUnreadable) {
                 settings.reportNotice("permission to read " + watch.log.path + " is denied; retrying");
@@ -238,6 +245,7 @@ final class LogWatcher implements Closeable {
 
     private static void openLiveFile(Watch watch) throws IOException {
         watch.realStatus = null;
+        watch.archiveStatus = null;
         FileStatus status = FileStatus.readReal(watch.log.path);
         if (status != null) {
             LogFile file = findOpenedFile(watch, status);
@@ -245,40 +253,47 @@ final class LogWatcher implements Closeable {
                 file = LogFile.open(status);
                 watch.openedFiles.add(file);
             }
-            if (file.isCompressed()) {
+            if (!file.isCompressedNow()) {
+                watch.liveEnd = file.readEndFingerprint();
+                watch.realStatus = status;
+            } else if (watch.log.isOfPattern()) {
+                watch.archiveStatus = status;
+            } else {
                 throw new IOException("cannot follow " + watch.log.path + ": it is compressed");
             }
-            watch.liveEnd = file.readEndFingerprint();
-            watch.realStatus = status;
         }
     }
 
     private static @Nullable LogFile findOpenedFile(Watch watch, FileStatus status) {
         return watch.openedFiles.stream()
-                .filter(file -> file.getStatus().inode() == status.inode())
+                .filter(file -> file.getStatus().isSameFile(status))
                 .findFirst()
                 .orElse(null);
     }
 
     private boolean tryScan(Watch watch, Directories directories, Set<Path> livePaths) throws IOException {
         FileStatus live = watch.realStatus;
-        var observation = new LogScan.Observation(
-                live,
-                watch.lastPollNs,
-                watch.truncatedSize,
-                watch.openedFiles,
-                events.getRenamedPaths(watch.log.path),
-                livePaths);
         try {
             LogScan scan = table.compute(() -> {
+                var observation = new LogScan.Observation(
+                        live,
+                        watch.lastPollNs,
+                        watch.truncatedSize,
+                        watch.openedFiles,
+                        listOpenGenerations(watch),
+                        events.getRenamedPaths(watch.log.path),
+                        livePaths);
                 var attempt = new LogScan(table, watch.log, observation, directories, settings);
                 attempt.run();
                 // The scan has read the live file several times, and has relied on what the path had.
                 FileStatus current = FileStatus.read(watch.log.path);
                 LogFile file = live == null ? null : findOpenedFile(watch, live);
                 if (live == null
-                        ? current != null
-                        : !live.isSameFile(current) || file == null || !file.contains(watch.liveEnd)) {
+                        ? current != null && !current.isSameFile(watch.archiveStatus)
+                        : current == null
+                                || !(watch.liveEnd.isEmpty() ? live.isUnchanged(current) : live.isSameFile(current))
+                                || file == null
+                                || !file.contains(watch.liveEnd)) {
                     throw new NoSuchFileException(watch.log.path.toString());
                 }
                 return attempt;
@@ -287,8 +302,13 @@ final class LogWatcher implements Closeable {
             watch.examinedFiles = scan.getExaminedFiles();
             watch.directories = scan.getDirectories();
             watch.truncatedSize = -1;
+            if (live != null) { // The scan has handled what has happened up to this later status.
+                watch.status =
+                        new FileStatus(watch.log.path, live.inode(), live.size(), live.createdNs(), live.modifiedNs());
+            }
             watch.lastPollNs = watch.lastPollNs == null ? watch.log.observedNs : watch.lastPollNs;
             table.update(() -> updateCursors(watch));
+            watch.hasHeldFiles |= scan.hasUnreadableFiles();
         } catch (NoSuchFileException e) {
             return false;
         }
@@ -303,7 +323,6 @@ final class LogWatcher implements Closeable {
         Generation previousLive = watch.live;
         watch.live = watch.log.isAbsent ? null : table.getGeneration(watch.log.liveId);
         List<Generation> members = table.listMembers(watch.log);
-        watch.hasHeldFiles = members.stream().anyMatch(member -> member.status == Status.HELD && !member.isGone);
         for (Generation member : members) {
             FileCursor cursor = cursors.get(member);
             if (cursor != null && member.equals(previousLive) && !member.equals(watch.live)) {
@@ -311,7 +330,7 @@ final class LogWatcher implements Closeable {
             }
             boolean isLive = table.isLive(member);
             boolean needsFile = member.status == Status.ACTIVE
-                    && member.problem == null
+                    && (member.problem == null || member.problem.equals(Generation.PERMISSION_PROBLEM))
                     && (isLive || member.hasUnshippedLines(session.getLogId()));
             LogFile file = cursor == null ? null : cursor.getFile();
             if (file != null && member.status == Status.ACTIVE && isBestFile(file, member, isLive)) {
@@ -324,24 +343,32 @@ final class LogWatcher implements Closeable {
                         .setFile(next);
             }
         }
-        if (members.stream().anyMatch(member -> member.isGone)) {
+        watch.hasHeldFiles = members.stream()
+                .anyMatch(member -> !member.isGone
+                        && (member.status == Status.HELD || Generation.PERMISSION_PROBLEM.equals(member.problem)));
+        if (watch.log.isAbsent || members.stream().anyMatch(member -> member.isGone)) {
             removeOldRows(watch, members);
         }
     }
 
-    /** Only the open file shows how far a vanished generation has grown. After a crash, its rest is then reported as missing. */
+    /** After a crash, the rest of a vanished generation is then reported as missing. */
     private void saveSizeIfGone(FileCursor cursor) throws IOException {
         Generation generation = cursor.getGeneration();
         LogFile file = cursor.getFile();
-        if (generation.isGone
-                && file != null
-                && !file.isCompressed()
-                && file.getSize() > generation.size
-                && generation.equals(table.getGeneration(generation.id))
-                && file.contains(generation.fingerprint)) {
-            generation.size = file.getSize();
-            table.put(generation);
+        if (generation.isGone && file != null && generation.equals(table.getGeneration(generation.id))) {
+            new FileMatcher(table, settings.format(), new Directories(), false).readVanishedFile(generation, file);
         }
+    }
+
+    private Map<Generation, LogFile> listOpenGenerations(Watch watch) {
+        var files = new HashMap<Generation, LogFile>();
+        for (Generation member : table.listMembers(watch.log)) {
+            FileCursor cursor = cursors.get(member);
+            LogFile file = cursor == null ? null : cursor.getFile();
+            Optional.ofNullable(file == null && !member.isGone ? findOpenedFile(watch, member.file) : file)
+                    .ifPresent(found -> files.put(member, found));
+        }
+        return files;
     }
 
     /** An open file can be read on after it has been compressed or deleted. */
@@ -360,16 +387,24 @@ final class LogWatcher implements Closeable {
 
     private @Nullable LogFile openFile(Watch watch, Generation generation) throws IOException {
         LogFile opened = findOpenedFile(watch, generation.file);
-        if (opened != null) {
+        if (opened != null && opened.contains(generation.fingerprint)) {
             watch.openedFiles.remove(opened);
             return opened;
         }
         try {
-            return generation.isGone ? null : LogFile.open(generation.file);
+            LogFile file = generation.isGone ? null : LogFile.open(generation.file);
+            setProblem(generation, null);
+            return file;
         } catch (AccessDeniedException e) {
-            generation.problem = "permission to read it is denied";
-            table.put(generation);
+            setProblem(generation, Generation.PERMISSION_PROBLEM);
             return null;
+        }
+    }
+
+    private void setProblem(Generation generation, @Nullable String problem) {
+        if (!Objects.equals(generation.problem, problem)) {
+            generation.problem = problem;
+            table.put(generation);
         }
     }
 
@@ -378,16 +413,20 @@ final class LogWatcher implements Closeable {
                 && !cursors.containsKey(generation)
                 && generation.describeProblem(session.getLogId()) == null;
         if (watch.log.isAbsent
-                && !watch.log.argument.equals(watch.log.path)
+                && watch.log.isOfPattern()
                 && members.stream().allMatch(isForgettable)
                 && watch.examinedFiles.isEmpty()) {
-            table.remove(watch.log.id);
-            requestScan();
+            watch.log.isDormant = true;
+            table.put(watch.log);
+            hasDormantLog = true;
         }
         List<Generation> gone = table.getGenerations().stream()
                 .filter(generation -> !generation.logIds.isEmpty() && isForgettable.test(generation))
                 .sorted(Comparator.comparingLong(generation -> generation.sequence))
                 .toList();
         gone.subList(0, Math.max(0, gone.size() - MAX_GONE_COUNT)).forEach(generation -> table.remove(generation.id));
+        List.copyOf(table.getLogs()).stream()
+                .filter(log -> log.isDormant && table.listMembers(log).isEmpty())
+                .forEach(log -> table.remove(log.id));
     }
 }

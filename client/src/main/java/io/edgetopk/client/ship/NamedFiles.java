@@ -4,6 +4,8 @@ import io.edgetopk.client.ship.FileMatcher.Match;
 import io.edgetopk.client.ship.FileMatcher.Relation;
 import io.edgetopk.client.ship.Generation.Status;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,10 @@ final class NamedFiles {
                         && match.relation() != Relation.DIVERGES
                         && ((match.isDistinctive() && RotationNames.areGenerations(file.path(), other.file.path()))
                                 || isArchivePair(file, other.file));
-                boolean isSuccessor = other.isGone && (isSameLog || (match.isDistinctive() && !hasArchive(other.file)));
+                boolean isSuccessor = other.isGone
+                        && (match.isDistinctive()
+                                ? isSameLog || !hasArchive(other.file)
+                                : isSameLog && canBeRotation(file, other.file));
                 // copytruncate has left a copy without the last lines that were shipped.
                 boolean isShortCopy = match.relation() == Relation.PREFIX
                         && match.hasRecords()
@@ -80,6 +85,18 @@ final class NamedFiles {
                         || !generation.legacyPositions.isEmpty()
                         || generation.progress.values().stream()
                                 .anyMatch(progress -> progress.sentOffset > 0 && progress.format != null));
+    }
+
+    /** Numbered files of a spool directory can repeat a few lines, and are no rotations of each other. */
+    private static boolean canBeRotation(FileStatus file, FileStatus original) {
+        String originalName = RotationNames.removeCompression(RotationNames.getName(original.path()));
+        Path livePath = Directories.resolveName(file.path(), RotationNames.findLiveName(file.path()));
+        return file.hasTimeOf(original)
+                || originalName.equals(RotationNames.removeCompression(RotationNames.getName(file.path())))
+                || originalName.equals(RotationNames.findLogName(file.path()))
+                || (RotationNames.parseIndex(file.path()) > 0
+                        && RotationNames.areGenerations(file.path(), original.path())
+                        && Files.exists(livePath));
     }
 
     private static boolean hasArchive(FileStatus file) throws IOException {

@@ -10,8 +10,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,14 +32,23 @@ final class RotatedFiles {
 
     private final boolean hasNewGlobs;
 
-    /** The generations that had a file at the last scan. */
-    private final List<Generation> earlierMembers;
+    /** The generations that had a file at the last scan, oldest first, with the paths of those files. */
+    private final Map<Generation, Path> earlierPaths = new LinkedHashMap<>();
 
     /** The path, and the real paths to which it leads and last led. logrotate can rotate any of them. */
     private final Set<Path> livePaths = new LinkedHashSet<>();
 
     private final Set<Path> directories = new LinkedHashSet<>();
     private final Set<Path> globMatches = new HashSet<>();
+
+    /** The matches of a glob that starts with a wildcard, and that are named like the rotations of an unknown log. */
+    private final Set<Path> doubtfulMatches = new HashSet<>();
+
+    /** The names that {@link RotationNames#findLogName} gives for the log's own rotations. */
+    private final Set<String> ownNames = new HashSet<>();
+
+    /** The names of the files beside the live file, and of the other followed paths there. */
+    private final Set<String> neighborNames = new HashSet<>();
 
     /** If a link to a directory has moved, the directories that it can have named in between. */
     private final Set<Path> skippedDirectories = new HashSet<>();
@@ -57,22 +68,24 @@ final class RotatedFiles {
         Optional.ofNullable(live).ifPresent(file -> livePaths.add(file.path()));
         Optional.ofNullable(log.realPath).ifPresent(livePaths::add);
         livePaths.forEach(path -> directories.add(path.getParent()));
+        collectNames(listings);
         for (Path pattern : resolveGlobs(globs, directories)) {
             for (Path directory : Directories.expandDirectories(Objects.requireNonNull(pattern.getParent()))) {
                 directories.add(directory.toRealPath());
                 listings.listFiles(directory.toRealPath()).stream()
                         .map(FileStatus::path)
-                        .filter(Directories.createNameMatcher(pattern))
-                        .forEach(globMatches::add);
+                        .filter(Directories.createNameMatcher(pattern).and(path -> !hasNeighborName(path)))
+                        .forEach(path -> addGlobMatch(pattern, path));
             }
         }
         if (live != null && log.realPath != null && observation.lastPollNs() == null) {
             skippedDirectories.addAll(listSimilarDirectories(log.realPath.resolveSibling(""), live.getDirectory()));
         }
         directories.addAll(skippedDirectories);
-        earlierMembers =
-                table.listMembers(log).stream().filter(member -> !member.isGone).toList();
-        earlierMembers.forEach(member -> directories.add(member.file.getDirectory()));
+        table.listMembers(log).stream()
+                .filter(member -> !member.isGone || member.hasVanished)
+                .forEach(member -> earlierPaths.put(member, member.file.path()));
+        earlierPaths.values().forEach(path -> directories.add(path.getParent()));
         for (Path directory : directories) {
             for (FileStatus file : listings.listFiles(directory)) {
                 if (!file.isSameFile(live)
@@ -106,9 +119,14 @@ final class RotatedFiles {
                 .toList();
     }
 
-    /** Returns whether logrotate's rules, a glob or an observed rename name {@code file}, or a link has just left it. */
+    /** Returns whether logrotate's rules, a glob or an observed rename name {@code file}, or it is at a live path. */
     boolean isRotated(FileStatus file) {
-        return hasLogrotateName(file) || isNamedExplicitly(file) || file.path().equals(log.realPath);
+        return hasLogrotateName(file) || isNamedExplicitly(file) || livePaths.contains(file.path());
+    }
+
+    /** Returns whether {@code file} has the live file's name with an index or a date, in any directory. */
+    boolean hasOwnName(FileStatus file) {
+        return hasLogrotateName(file) || ownNames.contains(RotationNames.findLogName(file.path()));
     }
 
     /** Returns whether {@code file} has the time of an unseen generation, while the log's scheme of names is unknown. */
@@ -128,6 +146,7 @@ final class RotatedFiles {
             }
             // After a rename to an unrelated name, the next such name is unknown too.
             if (resemblesLog(file)
+                    || doubtfulMatches.contains(file.path())
                     || (renamed != null
                             && !resemblesLog(renamed)
                             && observation.lastPollNs() == null
@@ -157,7 +176,9 @@ final class RotatedFiles {
             // Without the previous generation's file, this one can be its edited copy.
             boolean isPreviousLost = previous != null
                     ? previous.isGone && previous.hasRecords
-                    : !log.argument.equals(log.path) && !hasLogrotateName(file);
+                    : log.isOfPattern()
+                            && !hasLogrotateName(file)
+                            && !(globMatches.contains(file.path()) && hasOwnName(file));
             if (interval.contains(file) && isRelated && !isPreviousLost) {
                 int order = previous == null || previous.isGone ? 0 : compareAge(file, previous.file);
                 if (order > 0
@@ -168,6 +189,28 @@ final class RotatedFiles {
             }
         }
         return null;
+    }
+
+    /**
+     * Returns whether {@code file} has appeared in the interval in which {@code generation} left the path.
+     *
+     * @param own the generation as which the file is held
+     */
+    boolean appearedAfter(Generation generation, FileStatus file, @Nullable Generation own) {
+        return log.intervals.stream()
+                .anyMatch(interval -> generation.id.equals(interval.previousId())
+                        && interval.contains(file)
+                        && (own == null
+                                ? !earlierIntervals.contains(interval)
+                                : interval.endNs() == own.intervalEndNs));
+    }
+
+    boolean isLivePath(Path path) {
+        return livePaths.contains(path);
+    }
+
+    boolean isOfNeighbor(FileStatus file) {
+        return hasNeighborName(file.path()) && !hasLogrotateName(file);
     }
 
     /** Returns the end of the interval that this scan has added, or 0. */
@@ -206,18 +249,51 @@ final class RotatedFiles {
         }
     }
 
+    private void collectNames(Directories listings) throws IOException {
+        for (Path path : livePaths) {
+            ownNames.add(RotationNames.getName(path));
+            Optional.ofNullable(RotationNames.findLogName(path)).ifPresent(ownNames::add);
+        }
+        for (Path directory : directories) {
+            listings.listFiles(directory).forEach(file -> neighborNames.add(RotationNames.getName(file.path())));
+        }
+        table.getLogs().stream()
+                .map(other -> other.realPath)
+                .filter(path -> path != null && directories.contains(path.getParent()))
+                .forEach(path -> neighborNames.add(RotationNames.getName(path)));
+        neighborNames.removeAll(ownNames);
+    }
+
+    /** One glob serves all followed logs, and one {@code olddir} also has the rotations of logs that are not followed. */
+    private void addGlobMatch(Path pattern, Path path) {
+        String logName = RotationNames.findLogName(path);
+        boolean isOwn = logName == null
+                || ownNames.contains(logName)
+                || !RotationNames.getName(pattern).startsWith("*")
+                || table.listMembers(log).stream()
+                        .anyMatch(member -> member.status == Status.ACTIVE
+                                && logName.equals(RotationNames.findLogName(member.file.path())));
+        (isOwn ? globMatches : doubtfulMatches).add(path);
+    }
+
+    /** Returns whether {@code path} is named like a rotation of another file of the log's directory. */
+    private boolean hasNeighborName(Path path) {
+        return neighborNames.contains(RotationNames.findLogName(path));
+    }
+
     /** A directory can have thousands of such files. */
     private boolean belongsToOtherLog(FileStatus file) {
         for (Generation known : table.listByInode(file.inode())) {
-            if (known.file.isUnchanged(file)
+            if (known.file.isSameFile(file) && known.logIds.contains(log.id)) {
+                return false;
+            } else if (known.file.isUnchanged(file)
                     && !known.isGone
-                    && known.status != Status.HELD
-                    && !known.logIds.isEmpty()
-                    && !known.logIds.contains(log.id)) {
+                    && known.isDecided()
+                    && !table.listLogs(known).isEmpty()) {
                 return true;
             }
         }
-        return false;
+        return isOfNeighbor(file);
     }
 
     private boolean hasLogrotateName(FileStatus file) {
@@ -225,9 +301,25 @@ final class RotatedFiles {
     }
 
     private boolean isNamedExplicitly(FileStatus file) {
-        return globMatches.contains(file.path())
-                || observation.renamedPaths().stream()
-                        .anyMatch(path -> RotationNames.differOnlyInCompression(path, file.path()));
+        return globMatches.contains(file.path()) || (isRenameTarget(file) && isRenameConfirmed(file));
+    }
+
+    private boolean isRenameTarget(FileStatus file) {
+        return observation.renamedPaths().stream()
+                .anyMatch(path -> RotationNames.differOnlyInCompression(path, file.path()));
+    }
+
+    /**
+     * The file system reports a deletion, or a move to another directory, and the next creation just as it reports a rename.
+     * So a target must have had a known generation, or be of an interval that began with such a rename.
+     */
+    private boolean isRenameConfirmed(FileStatus target) {
+        return table.listMembers(log).stream()
+                .filter(member -> member.status == Status.ACTIVE && isRenameTarget(member.file))
+                .anyMatch(member -> RotationNames.differOnlyInCompression(member.file.path(), target.path())
+                        || log.intervals.stream()
+                                .anyMatch(interval ->
+                                        member.id.equals(interval.previousId()) && interval.contains(target)));
     }
 
     boolean resemblesLog(FileStatus file) {
@@ -244,21 +336,51 @@ final class RotatedFiles {
                 && rotated.stream().allMatch(file -> hasLogrotateName(file) || globMatches.contains(file.path()));
     }
 
-    /** An edit makes a generation vanish. Its file has that name, or retention does not explain it, as an older one remains. */
+    /**
+     * Returns whether {@code file} can be the edited copy of a generation that has vanished since the last scan. Retention
+     * deletes the oldest file, and a rotation keeps the order of the others.
+     */
     boolean canReplaceMember(FileStatus file) {
         boolean hasOlderMember = false;
-        for (Generation member : earlierMembers) {
+        for (Generation member : earlierPaths.keySet()) {
             boolean isRotation = !member.id.equals(log.liveId)
                     && (member.status == Status.ACTIVE || member.status == Status.EXCLUDED);
-            if (member.isGone
-                    && member.hasRecords
-                    && ((hasOlderMember && isRotation)
-                            || RotationNames.differOnlyInCompression(member.file.path(), file.path()))) {
+            if (member.isGone && member.hasRecords && ((hasOlderMember && isRotation) || canHaveNameOf(member, file))) {
                 return true;
             }
             hasOlderMember |= !member.isGone && isRotation;
         }
         return false;
+    }
+
+    /** Returns whether the rotations since the last scan can have given {@code vanished} the name of {@code file}. */
+    private boolean canHaveNameOf(Generation vanished, FileStatus file) {
+        Path lastPath = vanished.file.path();
+        List<Generation> laterMembers = earlierPaths.keySet().stream()
+                .filter(other -> other.sequence > vanished.sequence && !other.isGone && other.isDecided())
+                .filter(other -> !livePaths.contains(other.file.path()))
+                .toList();
+        List<Generation> shiftedMembers = laterMembers.stream()
+                .filter(other -> isShifted(other, RotationNames.parseIndex(lastPath)))
+                .toList();
+        if (!shiftedMembers.isEmpty() && hasOwnName(file)) {
+            return shiftedMembers.stream().noneMatch(other -> compareInDirectory(file.path(), other.file.path()) > 0);
+        }
+        return RotationNames.differOnlyInCompression(lastPath, file.path())
+                || (laterMembers.isEmpty() && compareInDirectory(file.path(), lastPath) < 0);
+    }
+
+    /** Returns whether the name of {@code member} shows that indexes grow with age. Those of Log4j grow with time. */
+    private boolean isShifted(Generation member, int olderIndex) {
+        int earlierIndex = RotationNames.parseIndex(Objects.requireNonNull(earlierPaths.get(member)));
+        int index = RotationNames.parseIndex(member.file.path());
+        return index > earlierIndex && (earlierIndex > 0 || index <= olderIndex);
+    }
+
+    /** Like {@link RotationNames#compareAge}, also in an {@code olddir}. */
+    private int compareInDirectory(Path first, Path second) {
+        return RotationNames.compareAge(
+                Directories.resolveName(first, RotationNames.findLiveName(first)), first, second);
     }
 
     private int compareAge(FileStatus first, FileStatus second) {

@@ -18,6 +18,11 @@ final class RotationNames {
 
     private static final Pattern SUFFIX_PATTERN = Pattern.compile(SUFFIX);
     private static final Pattern NAME_PATTERN = Pattern.compile("(?s)(.+?)" + SUFFIX);
+
+    /** With logrotate's {@code extension}, and with Caddy, the index or the date precedes the extension. */
+    private static final Pattern INFIX_PATTERN =
+            Pattern.compile("(?s)(.+?)(?:\\.[0-9]{1,5}|[._-][0-9][0-9._T:-]{4,}?[0-9])(\\.[^.]+)");
+
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+");
 
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
@@ -43,6 +48,14 @@ final class RotationNames {
     static String findLiveName(Path path) {
         Matcher matcher = NAME_PATTERN.matcher(getName(path));
         return matcher.matches() ? matcher.group(1) : getName(path);
+    }
+
+    /** Like {@link #findLiveName}, also for an index or a date before the extension. Returns null if there is neither. */
+    static @Nullable String findLogName(Path path) {
+        String plainName = removeCompression(getName(path));
+        String liveName = findLiveName(path);
+        Matcher infix = INFIX_PATTERN.matcher(plainName);
+        return !liveName.equals(plainName) ? liveName : infix.matches() ? infix.group(1) + infix.group(2) : null;
     }
 
     /**

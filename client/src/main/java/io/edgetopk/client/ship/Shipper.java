@@ -44,7 +44,7 @@ public final class Shipper {
     private static final Duration PROBLEM_INTERVAL = Duration.ofMillis(500);
     static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
-    /** A batch costs two syncs and a request whatever its size, so the next waits this long unless it is nearly full. */
+    /** A batch costs three syncs and a request whatever its size, so the next waits this long unless it is nearly full. */
     static final long MIN_BATCH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Leaves a margin, because the lines that exceed a batch take a request of their own. */
@@ -214,7 +214,9 @@ public final class Shipper {
         FileTable files = getTable();
         session = session == null ? new SiteSession(site, files, settings) : session;
         FileStatus status = FileStatus.readReal(givenPath);
-        if (status == null) {
+        if (status == null && isPattern(givenPath)) {
+            throw new IOException("no file has this name, and only --follow expands a pattern; remove its quotes");
+        } else if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
         }
         try (LogFile file = LogFile.open(status)) {

@@ -120,9 +120,8 @@ class EditedCopyTest extends ShipTestBase {
         assertHeld(A + B + C, "access.log.3");
     }
 
-    /** Asserts the symptom of a known issue: the directory equals one in which retention has deleted the original. */
     @Test
-    void knownBugEditedOldestFileCountsAgainAfterAnUnseenRotationOfAnEmptyLog() throws IOException {
+    void holdsAnEditedOldestFileAfterAnUnseenRotationOfAnEmptyLog() throws IOException {
         log.append(A);
         assertFollowed(A);
         log.rotateByRename();
@@ -130,7 +129,7 @@ class EditedCopyTest extends ShipTestBase {
         follower.close();
         rewriteRotatedFile();
         log.rotateByCopy();
-        assertComplete(A + A.toUpperCase(Locale.ROOT));
+        assertHeld(A, "access.log.2");
     }
 
     /** Acts as {@code sed -i} in a script that masks the client addresses. */

@@ -64,7 +64,7 @@ class FileTableTest {
         }
         Files.writeString(path, text.replace("first", "fir5t"));
         assertThatThrownBy(this::readHeads).hasMessageContaining("corrupt");
-        Files.writeString(path, text.replace("version 5", "version 6"));
+        Files.writeString(path, text.replace("version 6", "version 7"));
         assertThatThrownBy(this::readHeads).hasMessageContaining("newer");
     }
 

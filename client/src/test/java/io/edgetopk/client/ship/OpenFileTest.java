@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +99,13 @@ class OpenFileTest extends ShipTestBase {
 
     private void scanLog(FileTable table, LogFile opened) throws IOException {
         var observation = new LogScan.Observation(
-                FileStatus.read(log.getPath("")), FileStatus.readClockNs(), -1, List.of(opened), Set.of(), Set.of());
+                FileStatus.read(log.getPath("")),
+                FileStatus.readClockNs(),
+                -1,
+                List.of(opened),
+                Map.of(),
+                Set.of(),
+                Set.of());
         table.update(() ->
                 new LogScan(table, table.getLogs().iterator().next(), observation, new Directories(), settings).run());
     }
