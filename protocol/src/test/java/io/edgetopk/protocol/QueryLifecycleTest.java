@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.coordinator.query.QueryResult;
 import io.edgetopk.protocol.coordinator.query.QueryStatus;
+import io.edgetopk.protocol.coordinator.query.QueryView;
 import io.edgetopk.protocol.coordinator.state.QueryRegistry;
 import io.edgetopk.protocol.ranking.KeyMatch;
 import io.edgetopk.protocol.ranking.OmittedSettings;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The states of a query whose only site is down, and rankings with a time to live. The simulator checks the results of queries. */
 class QueryLifecycleTest {
@@ -64,6 +67,21 @@ class QueryLifecycleTest {
         assertThat(getQueries().findStatus("q")).isEmpty();
     }
 
+    /** A replica serves the view at the leader's applied index, although it may have applied more. */
+    @Test
+    void viewOfAnEntryIsUnaffectedByLaterEntries() {
+        loseSite();
+        commit(QueryCommand.ofStart("q", QUERY));
+        QueryView whileRunning = getQueries().captureView();
+        runWithMaintenance(15_000);
+        QueryView afterEnd = getQueries().captureView();
+        commit(QueryCommand.ofCancel("q"));
+
+        assertThat(whileRunning.findStatus("q")).contains(new QueryStatus(QUERY, 0, null));
+        assertThat(afterEnd.findStatus("q").orElseThrow().result()).isNotNull();
+        assertThat(getQueries().captureView().findStatus("q")).isEmpty();
+    }
+
     @Test
     void changeKeepsTheRetentionsIdAndAPurgeEndsItWithEveryQuery() {
         loseSite();
@@ -97,6 +115,24 @@ class QueryLifecycleTest {
         assertThat(cluster.coordinator.getRankings()).containsOnlyKeys("default", "extended", "kept");
         runWithMaintenance(30_000);
         assertThat(cluster.coordinator.getRankings()).containsOnlyKeys("default", "kept");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "8000, false", "0, true", "2000, true"})
+    void rankingThatIsCreatedUnderASlowLeadersClockHasTheClustersTime(long delayMs, boolean hasNewLeader) {
+        runWithMaintenance(8000);
+        cluster.leaderEpochOffsetMs = -7_200_000;
+        if (hasNewLeader) {
+            cluster.failOver();
+        }
+        cluster.runFor(delayMs);
+        long expectedMs = TestCluster.START_EPOCH_MS + cluster.getNowMs();
+        putRanking("incident", Map.of("ttl", "1h"));
+        runWithMaintenance(15_000);
+
+        assertThat(cluster.coordinator.getRankings()).containsKey("incident");
+        assertThat(cluster.coordinator.getRankings().get("incident").createdAtMs())
+                .isBetween(expectedMs - 2000, expectedMs + 2000);
     }
 
     @Test
