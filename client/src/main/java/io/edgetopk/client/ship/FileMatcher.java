@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -130,14 +131,13 @@ final class FileMatcher {
     @Nullable
     Generation findByInode(FileStatus file) throws IOException {
         for (Generation generation : table.listByInode(file.inode())) {
-            if (canHaveReusedInode(file, generation)) {
-                continue;
-            } else if (generation.file.isSameFile(file) && holdsContent(file, generation)) {
+            boolean isSameFile = generation.file.isSameFile(file) && !canHaveReusedInode(file, generation);
+            if (isSameFile && holdsContent(file, generation)) {
                 if (located.add(generation) || generation.isGone) {
                     assignFile(generation, file);
                 }
                 return generation;
-            } else if (generation.file.isSameFile(file)) {
+            } else if (isSameFile) {
                 detachFile(generation);
             }
         }
@@ -216,8 +216,11 @@ final class FileMatcher {
         if (generation.isGone
                 && generation.file.inode() != FileStatus.NO_INODE
                 && content.getSize() > generation.size
+                && table.listByInode(generation.file.inode()).stream()
+                        .noneMatch(other -> !other.isGone && other.file.isSameFile(generation.file))
                 && !content.isCompressedNow()
-                && content.contains(generation.fingerprint)) {
+                && content.contains(generation.fingerprint)
+                && !hasLaterArchive(generation, content)) {
             extendFingerprint(generation, content);
             generation.size = generation.fingerprint.isEmpty() ? 0 : content.getSize();
             table.put(generation);
@@ -239,12 +242,30 @@ final class FileMatcher {
         }
     }
 
+    /** Another process, which did not have the file open, can have taken its archive for a new generation. */
+    private boolean hasLaterArchive(Generation generation, LogFile content) throws IOException {
+        String head = generation.hasRecords
+                ? ""
+                : content.readFingerprint(ReadPosition.FINGERPRINT_LENGTH).head();
+        for (Generation other : head.isEmpty() ? List.<Generation>of() : table.listByHead(head)) {
+            if (other.sequence > generation.sequence
+                    && other.hasRecords
+                    && other.status == Status.ACTIVE
+                    && (other.size == Generation.UNKNOWN_SIZE || other.size == content.getSize())
+                    && !Collections.disjoint(other.logIds, generation.logIds)
+                    && content.contains(other.fingerprint)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Without content and birth time, only a continuous presence under the log's names identifies a generation. */
     private static boolean canHaveReusedInode(FileStatus file, Generation generation) {
         FileStatus known = generation.file;
         return generation.fingerprint.isEmpty()
                 && !(known.hasBirthTime() && file.hasBirthTime())
-                && known.modifiedNs() != file.modifiedNs()
+                && !known.isUnchanged(file)
                 && (generation.isGone
                         || !(RotationNames.isSameLog(known.path(), file.path())
                                 || RotationNames.resembles(known.path(), file.path())));

@@ -28,6 +28,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ final class Follower implements Closeable {
     private final Set<String> forgottenIds = new HashSet<>();
     private @Nullable String processId;
     private long positionsReadNs;
+    private long foreignChangeCount;
     private volatile @Nullable Completion completion;
     private volatile int problemCount;
     private boolean hasWarned;
@@ -222,33 +225,39 @@ final class Follower implements Closeable {
         watcher.close();
     }
 
-    /** Reads the positions of all generations from each new process of the site. Returns whether it has done so. */
+    /**
+     * Reads the positions of all generations from each new process of the site, and of those that a process for another site
+     * has shipped first. Returns whether it has done so.
+     */
     private boolean readPositions() throws IOException {
         String current = session.getProcessId() == null ? session.connect().processId() : session.getProcessId();
         boolean isNewProcess = !Objects.equals(current, processId);
         List<FollowedLog> logs = watcher.getLogs();
         senders.keySet().retainAll(Set.copyOf(logs));
         boolean hasRead = isNewProcess;
-        for (FollowedLog log : logs) {
-            if (isNewProcess || !senders.containsKey(log)) {
-                List<Generation> members = table.compute(() -> table.listMembers(log).stream()
-                        .filter(member -> member.status == Status.ACTIVE)
-                        .toList());
-                session.readPositions(members, true);
-                String format = table.compute(() -> members.stream()
-                        .map(member -> member.findProgress(session.getLogId()))
-                        .map(progress -> progress == null ? null : progress.format)
-                        .filter(query -> query != null && !query.isEmpty())
-                        .reduce((first, second) -> second)
-                        .orElse(""));
+        Map<Path, List<FollowedLog>> newLogsByArgument = logs.stream()
+                .filter(log -> isNewProcess || !senders.containsKey(log))
+                .collect(Collectors.groupingBy(log -> log.argument, LinkedHashMap::new, Collectors.toList()));
+        for (Map.Entry<Path, List<FollowedLog>> entry : newLogsByArgument.entrySet()) {
+            List<Generation> members = table.compute(() -> listActiveMembers(entry.getValue()));
+            List<Generation> history = table.compute(() -> listActiveMembers(table.getLogs().stream()
+                    .filter(log -> log.argument.equals(entry.getKey()))
+                    .toList()));
+            session.readPositions(members, history);
+            for (FollowedLog log : entry.getValue()) {
                 if (!senders.containsKey(log)) {
-                    senders.put(
-                            log,
-                            new BatchSender(
-                                    client, log.path.toString(), format, getPatternCheck(log), settings, statistics));
+                    senders.put(log, createSender(log, history));
                 }
-                hasRead |= members.size() > 1;
             }
+            hasRead |= members.size() > entry.getValue().size();
+        }
+        if (foreignChangeCount != table.getForeignChangeCount()) {
+            foreignChangeCount = table.getForeignChangeCount();
+            List<Generation> unknown = table.compute(() -> listActiveMembers(logs).stream()
+                    .filter(member -> !member.progress.isEmpty() && !member.progress.containsKey(session.getLogId()))
+                    .toList());
+            session.readPositions(unknown, List.of());
+            hasRead |= !unknown.isEmpty();
         }
         processId = current;
         if (hasRead) {
@@ -258,20 +267,36 @@ final class Follower implements Closeable {
         return hasRead;
     }
 
-    /** Returns what the paths of the log's argument have shown about the options. */
-    private PatternCheck getPatternCheck(FollowedLog log) throws IOException {
-        if (!log.isOfPattern()) {
-            return new PatternCheck(false);
-        } else if (!patternChecks.containsKey(log.argument)) {
-            String query = settings.format().toQuery();
-            boolean isRestart = table.compute(() -> table.getLogs().stream()
-                    .filter(other -> other.argument.equals(log.argument))
-                    .flatMap(other -> table.listMembers(other).stream())
-                    .map(member -> member.findProgress(session.getLogId()))
-                    .anyMatch(progress -> progress != null && query.equals(progress.format)));
-            patternChecks.put(log.argument, new PatternCheck(isRestart));
-        }
-        return Objects.requireNonNull(patternChecks.get(log.argument));
+    private List<Generation> listActiveMembers(List<FollowedLog> logs) {
+        return logs.stream()
+                .flatMap(log -> table.listMembers(log).stream())
+                .filter(member -> member.status == Status.ACTIVE)
+                .distinct()
+                .toList();
+    }
+
+    /** @param history the generations of all paths of the log's argument */
+    private BatchSender createSender(FollowedLog log, List<Generation> history) throws IOException {
+        return table.compute(() -> {
+            PatternCheck patternCheck = !log.isOfPattern()
+                    ? new PatternCheck(false)
+                    : patternChecks.computeIfAbsent(
+                            log.argument,
+                            unused -> new PatternCheck(listFormats(history)
+                                    .anyMatch(settings.format().toQuery()::equals)));
+            String format = listFormats(listActiveMembers(List.of(log)))
+                    .reduce((first, second) -> second)
+                    .orElse("");
+            return new BatchSender(client, log.path.toString(), format, patternCheck, settings, statistics);
+        });
+    }
+
+    /** Returns the queries with which lines of {@code generations} were last counted. */
+    private Stream<String> listFormats(List<Generation> generations) {
+        return generations.stream()
+                .map(member -> member.findProgress(session.getLogId()))
+                .map(progress -> progress == null ? "" : Objects.requireNonNullElse(progress.format, ""))
+                .filter(query -> !query.isEmpty());
     }
 
     /** Returns the open generations of each log, oldest first. One that two logs share belongs to the first. */

@@ -112,10 +112,7 @@ final class LogScan {
         boolean isFirstScan = log.rotatedGlobs == null && log.observedNs == 0;
         boolean hasNewNames = !settings.rotatedGlobs().equals(log.rotatedGlobs)
                 || (live != null && !live.path().equals(log.realPath));
-        if (previous != null
-                && observation.lastSize() >= 0
-                && !previous.fingerprint.isEmpty()
-                && previous.file.isSameFile(live)) {
+        if (previous != null && observation.lastSize() >= 0 && previous.file.isSameFile(live)) {
             previous.size = observation.lastSize();
             matcher.detachFile(previous);
         }
@@ -406,6 +403,10 @@ final class LogScan {
             boolean wasReplaced = other.equals(previous) && other.file.inode() != FileStatus.NO_INODE;
             if (match.relation() == Relation.CONTAINS
                     && !awaitsOtherScan(other)
+                    && (own == null
+                            || own.status == Status.ACTIVE
+                            || other.logIds.contains(log.id)
+                            || isNumberedCopy(match))
                     && (match.isDistinctive()
                             ? match.isTimed()
                                     || isNumberedCopy(match)

@@ -63,6 +63,7 @@ final class LogWatcher implements Closeable {
 
         long truncatedSize = -1;
         boolean needsScan = true;
+        boolean hasLiveFingerprint;
         boolean isUnreadable;
         boolean hasHeldFiles;
         List<FileStatus> examinedFiles = List.of();
@@ -278,7 +279,10 @@ final class LogWatcher implements Closeable {
                 var observation = new LogScan.Observation(
                         live,
                         watch.lastPollNs,
-                        watch.truncatedSize,
+                        // A process that shares the table can have handled the truncation.
+                        watch.hasLiveFingerprint && Objects.equals(watch.live, table.getGeneration(watch.log.liveId))
+                                ? watch.truncatedSize
+                                : -1,
                         watch.openedFiles,
                         listOpenGenerations(watch),
                         events.getRenamedPaths(watch.log.path),
@@ -322,6 +326,7 @@ final class LogWatcher implements Closeable {
     private void updateCursors(Watch watch) throws IOException {
         Generation previousLive = watch.live;
         watch.live = watch.log.isAbsent ? null : table.getGeneration(watch.log.liveId);
+        watch.hasLiveFingerprint = watch.live != null && !watch.live.fingerprint.isEmpty();
         List<Generation> members = table.listMembers(watch.log);
         for (Generation member : members) {
             FileCursor cursor = cursors.get(member);

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drains a pipe on its own thread while a batch is in flight. Otherwise the pipe's 64 KiB would limit each batch. */
@@ -21,9 +22,12 @@ final class PipeReader implements LineReader.Input {
     private ByteBuffer block = ByteBuffer.allocate(0);
     private boolean hasEnded;
 
-    /** {@code pipe} can be compressed. */
-    PipeReader(InputStream pipe) {
-        thread = new Thread(() -> copyBlocks(pipe), "edgetopk-pipe");
+    /**
+     * @param pipe can be compressed
+     * @param isStopped ends the input after a block of whole lines, so that no line is taken from the pipe and not shipped
+     */
+    PipeReader(InputStream pipe, BooleanSupplier isStopped) {
+        thread = new Thread(() -> copyBlocks(pipe, isStopped), "edgetopk-pipe");
         thread.setDaemon(true);
         thread.start();
     }
@@ -56,12 +60,15 @@ final class PipeReader implements LineReader.Input {
         thread.interrupt();
     }
 
-    private void copyBlocks(InputStream pipe) {
+    private void copyBlocks(InputStream pipe, BooleanSupplier isStopped) {
         try {
             try (var content = new InputDecoder(pipe)) {
                 byte[] buffer = new byte[BLOCK_SIZE];
-                for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
+                boolean isAtLineStart = true;
+                for (int count = 0; count >= 0 && !(isAtLineStart && isStopped.getAsBoolean()); ) {
+                    count = content.read(buffer);
                     if (count > 0) {
+                        isAtLineStart = buffer[count - 1] == '\n';
                         blocks.put(ByteBuffer.wrap(Arrays.copyOf(buffer, count)));
                     }
                 }

@@ -29,10 +29,10 @@ final class PipeShipper implements BatchSender.Target {
 
     void shipToEnd(InputStream input, BatchSender sender, BooleanSupplier isStopped) throws IOException {
         readPosition(); // Fails on a wrong URL or token before any input is consumed.
-        var pipe = new PipeReader(input);
+        var pipe = new PipeReader(input, isStopped);
         var reader = new LineReader(pipe, ReadPosition.START, settings.format());
         try {
-            for (boolean hasChunk = true; hasChunk && !isStopped.getAsBoolean(); ) {
+            for (boolean hasChunk = true; hasChunk; ) {
                 hasChunk = reader.readChunk();
                 boolean isShipped = false;
                 while (!isShipped) {

@@ -114,19 +114,19 @@ final class SiteSession {
                             progress.format);
                 });
             }
-            readPositions(List.of(generation), false);
+            readPositions(List.of(generation), List.of());
         }
     }
 
     /**
      * Asks the site how much it has of each generation.
      *
-     * @param isWholeLog whether they are all the generations of a followed log
+     * @param history all generations of their followed argument, if this can be its first run for the site
      */
-    synchronized void readPositions(List<Generation> generations, boolean isWholeLog) throws IOException {
+    synchronized void readPositions(List<Generation> generations, List<Generation> history) throws IOException {
         StreamPositions current = site == null ? connect() : site;
-        boolean isNewSite = isWholeLog
-                && table.compute(() -> generations.stream().noneMatch(generation -> isKnownAt(generation, current)));
+        boolean isNewSite = !history.isEmpty()
+                && table.compute(() -> history.stream().noneMatch(generation -> isKnownAt(generation, current)));
         for (int start = 0; start < generations.size(); start += StreamPositions.MAX_STREAM_COUNT) {
             List<Generation> part =
                     generations.subList(start, Math.min(generations.size(), start + StreamPositions.MAX_STREAM_COUNT));
@@ -153,7 +153,7 @@ final class SiteSession {
             StreamPositions answer = client.getPositions(streamIds);
             if (!answer.processId().equals(current.processId())) {
                 connect();
-                readPositions(generations, isWholeLog);
+                readPositions(generations, history);
                 return;
             }
             table.update(() -> {
@@ -286,7 +286,8 @@ final class SiteSession {
         if (isNewSite && !table.isLive(generation)) {
             progress.isLeftOut |=
                     generation.getResumeOffset(null) >= generation.size && !generation.fingerprint.isEmpty();
-        } else if (isNewSite && settings.startsAtEnd()) {
+        }
+        if (isNewSite && settings.startsAtEnd() && !progress.isLeftOut) {
             progress.floor = Math.max(progress.floor, Math.min(generation.size, generation.getResumeOffset(null)));
         }
         for (Map.Entry<String, Progress> entry : generation.progress.entrySet()) {

@@ -26,6 +26,8 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +63,12 @@ class SeveralLogsModelTest {
 
     @AutoClose
     private TestFollower follower;
+
+    @AutoClose
+    private final FakeSite secondSite = new FakeSite();
+
+    /** In some histories, it ships the same logs to {@link #secondSite}, with the same state directory. */
+    private TestFollower secondFollower;
 
     @AutoClose
     private FileAccessHook hook;
@@ -116,6 +124,11 @@ class SeveralLogsModelTest {
         });
     }
 
+    @AfterEach
+    void stopSecondFollower() throws IOException {
+        IOUtils.close(secondFollower);
+    }
+
     private void runHistory(int seed, FileAccessHook.Step actions) throws IOException {
         createModel(seed);
         try {
@@ -154,18 +167,39 @@ class SeveralLogsModelTest {
                 notice -> history.add("  notice: " + notice));
         history.add("%s %s hasTimes=%s interleavingPercent=%d rotationWait=%s %s"
                 .formatted(rule, content, hasTimes, interleavingPercent, settings.rotationWait(), arguments));
-        var client = new SiteClient(
-                site.getUrl(),
-                ClientOptions.builder().retryTimeout(Duration.ZERO).build());
-        follower = new TestFollower(client, settings, arguments.toArray(Path[]::new));
+        follower = createFollower(site, arguments);
+        if (seed % 3 == 0) {
+            secondSite.setName("s2");
+            secondFollower = createFollower(secondSite, arguments);
+            history.add("with a second follower");
+        }
         hook = new FileAccessHook(logDirectory);
-        follower.pollUntilIdle();
+        drainFollowers();
         if (hasTimes && hasPattern && random.nextBoolean()) {
             appendLines(model.getLogs().get(1));
-            follower.pollUntilIdle();
+            drainFollowers();
             addLog(ERROR_LOG_NAME);
         }
         hook.setStep(this::runConcurrentStep);
+    }
+
+    private TestFollower createFollower(FakeSite target, List<Path> arguments) {
+        var client = new SiteClient(
+                target.getUrl(),
+                ClientOptions.builder().retryTimeout(Duration.ZERO).build());
+        return new TestFollower(client, settings, arguments.toArray(Path[]::new));
+    }
+
+    private List<TestFollower> listFollowers() {
+        return secondFollower == null ? List.of(follower) : List.of(follower, secondFollower);
+    }
+
+    private List<FakeSite> listSites() {
+        return secondFollower == null ? List.of(site) : List.of(site, secondSite);
+    }
+
+    private TestFollower pickFollower() {
+        return listFollowers().get(random.nextInt(listFollowers().size()));
     }
 
     private void runUsualAction(int step) throws IOException {
@@ -188,14 +222,14 @@ class SeveralLogsModelTest {
                 history.add("extract lines of " + source.getFileName());
             }
             case 11 -> {
-                drainFollower();
+                drainFollowers();
                 if (follower.listProblems().isEmpty()) {
                     model.allowRetention();
                 }
             }
             default -> {
                 for (int count = random.nextInt(6); count >= 0; count--) {
-                    runFollower("poll", follower::poll);
+                    runFollower("poll", pickFollower()::poll);
                     model.runNextStep();
                 }
             }
@@ -240,7 +274,9 @@ class SeveralLogsModelTest {
 
     /** Adds a log that the pattern matches. It starts like a container's, with lines of another format. */
     private void addLog(String name) throws IOException {
-        if (hasPattern && (!hasTimes || !site.getKeys().isEmpty())) {
+        if (hasPattern
+                && (!hasTimes
+                        || listSites().stream().noneMatch(each -> each.getKeys().isEmpty()))) {
             Log log = model.addLog(logDirectory.resolve(name));
             for (int index = 0; index < (hasTimes ? 12 : 0); index++) {
                 model.tryAppend(log, name + ": start worker process " + index + "\n");
@@ -259,26 +295,26 @@ class SeveralLogsModelTest {
     }
 
     private void deleteEmptyLiveFile() throws IOException {
-        drainFollower();
+        drainFollowers();
         Path path = pickLog().path;
         if (Files.size(path) == 0) {
             stopFollower();
             Files.delete(path);
             history.add("delete " + path.getFileName());
-            drainFollower();
+            drainFollowers();
             decideHeldFiles();
             Files.createFile(path);
         }
     }
 
     private void rotateWhileUnmounted() throws IOException {
-        drainFollower();
+        drainFollowers();
         Path volume = logDirectory.getParent();
         Path unmounted = Files.move(volume, volume.resolveSibling("unmounted"));
         history.add("unmount");
-        drainFollower();
+        drainFollowers();
         site.restart();
-        drainFollower();
+        drainFollowers();
         Files.move(unmounted, volume);
         history.add("mount");
         appendLines(pickLog());
@@ -287,7 +323,7 @@ class SeveralLogsModelTest {
     }
 
     private void rotateUnreadableFile() throws IOException {
-        drainFollower();
+        drainFollowers();
         stopFollower();
         for (int count = 0; count < 2; count++) {
             appendLines(model.getLogs().get(1));
@@ -303,7 +339,7 @@ class SeveralLogsModelTest {
                 }
             }
         }
-        drainFollower();
+        drainFollowers();
         for (Path path : unreadablePaths) {
             hook.allowReading(path);
         }
@@ -313,9 +349,8 @@ class SeveralLogsModelTest {
 
     /** Checks that each missing line is in a held file. Then adopts the files with missing lines, and ignores the others. */
     private void decideHeldFiles() throws IOException {
-        drainFollower();
-        var missingKeys = new HashSet<>(expectedKeys);
-        site.getKeys().forEach(missingKeys::remove);
+        drainFollowers();
+        Set<String> missingKeys = findMissingKeys();
         var decisions = new TreeMap<Path, Boolean>();
         for (String problem : follower.listProblems()) {
             history.add("  problem: " + problem);
@@ -350,12 +385,14 @@ class SeveralLogsModelTest {
 
     private void stopFollower() throws IOException {
         history.add("kill");
-        follower.close();
+        pickFollower().close();
     }
 
-    private void drainFollower() throws IOException {
+    private void drainFollowers() throws IOException {
         model.runPendingSteps();
-        runFollower("drain", follower::pollUntilIdle);
+        for (TestFollower each : listFollowers()) {
+            runFollower("drain", each::pollUntilIdle);
+        }
     }
 
     private void runFollower(String description, FileAccessHook.Step step) throws IOException {
@@ -387,17 +424,29 @@ class SeveralLogsModelTest {
     }
 
     private void assertNoSurplus() {
-        var counts = new HashMap<String, Integer>();
-        site.getKeys().forEach(key -> counts.merge(key, 1, Integer::sum));
-        counts.entrySet().removeIf(entry -> entry.getValue() == 1 && expectedKeys.contains(entry.getKey()));
-        assertThat(counts).as("keys that count twice, or are not followed").isEmpty();
+        for (FakeSite each : listSites()) {
+            var counts = new HashMap<String, Integer>();
+            each.getKeys().forEach(key -> counts.merge(key, 1, Integer::sum));
+            counts.entrySet().removeIf(entry -> entry.getValue() == 1 && expectedKeys.contains(entry.getKey()));
+            assertThat(counts).as("keys that count twice, or are not followed").isEmpty();
+        }
     }
 
     private void assertComplete() throws IOException {
-        drainFollower();
+        drainFollowers();
         assertNoSurplus();
         assertThat(follower.listProblems()).as("held files").isEmpty();
-        site.getKeys().forEach(expectedKeys::remove);
-        assertThat(expectedKeys).as("keys that are neither counted nor held").isEmpty();
+        assertThat(findMissingKeys())
+                .as("keys that are neither counted nor held")
+                .isEmpty();
+    }
+
+    private Set<String> findMissingKeys() {
+        var missingKeys = new HashSet<String>();
+        for (FakeSite each : listSites()) {
+            Set<String> counted = Set.copyOf(each.getKeys());
+            expectedKeys.stream().filter(key -> !counted.contains(key)).forEach(missingKeys::add);
+        }
+        return missingKeys;
     }
 }
