@@ -542,6 +542,9 @@ final class LogScan {
                         && (isOfLiveFile ? !isRunning || isAfterRename(proof) : proof != null || other.isGone);
                 decide(file, own, canBeNew ? Status.HELD : Status.COPY, match.describe(), false);
                 return;
+            } else if (canBeCopy && isOfLiveFile && !match.hasRecords() && !isAfterRename(proof)) {
+                decide(file, own, Status.COPY, match.describe(), false); // It is compared again when it has records.
+                return;
             } else if (!isOld
                     && (match.isTimed()
                             || (match.hasRecords() && canBeRepeated(match, canBeCopy, isOfLiveFile, proof)))) {

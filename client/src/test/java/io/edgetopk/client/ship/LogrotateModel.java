@@ -43,8 +43,8 @@ final class LogrotateModel {
             int rotateCount) {
         static Rule createRandom(Random random) {
             return new Rule(
-                    Method.values()[random.nextInt(3)],
-                    Compression.values()[random.nextInt(3)],
+                    List.of(Method.values()).get(random.nextInt(3)),
+                    List.of(Compression.values()).get(random.nextInt(3)),
                     random.nextInt(3) == 0,
                     random.nextInt(3) == 0,
                     random.nextBoolean(),

@@ -144,7 +144,7 @@ class SeveralLogsModelTest {
         Files.createDirectories(logDirectory.resolve("old"));
         Rule rule = Rule.createRandom(random);
         model = new LogrotateModel(rule, history::add);
-        content = Content.values()[random.nextInt(Content.values().length)];
+        content = List.of(Content.values()).get(random.nextInt(2));
         hasTimes = random.nextBoolean();
         hasPattern = random.nextBoolean();
         interleavingPercent = List.of(0, 2, 10, 30).get(random.nextInt(4));
