@@ -47,6 +47,17 @@ final class RankingCsvTest {
                 .contains(expected);
     }
 
+    /** The answer can have late events from {@link #START} on, but the row starts at the creation and has no flag. */
+    @Test
+    void knownBugPeriodOfAYoungRankingCanExcludeCountedEvents() {
+        TopK answer = createAnswer(createSite("s1", TopK.SiteState.ACTIVE, 1, 2, null, null));
+
+        assertThat(RankingCsv.formatRows("hourly", "events", new PeriodAnswer(answer, START, END, true, List.of())))
+                .singleElement()
+                .asString()
+                .endsWith(CREATED_AT + "," + END + ",all,final,5,,events");
+    }
+
     @Test
     void textStatesBothStartsOfAYoungWindow() {
         TopK answer = createAnswer(createSite("s1", TopK.SiteState.ACTIVE, 1, 2, null, null));

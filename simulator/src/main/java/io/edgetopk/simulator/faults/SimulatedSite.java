@@ -157,10 +157,8 @@ abstract class SimulatedSite extends StorageServer {
                 random.nextLong(isMerging() || store.isBackfilling() ? MAX_MERGE_STEP_INTERVAL_US : maxBatchIntervalUs),
                 () -> {
                     producer.abandonMistimedBatches(store.getWatermark());
-                    boolean acceptsEvents = node.getIngestRefusal().isEmpty()
-                            && committer.canAppend()
-                            && store.hasCapacity()
-                            && !sender.isStopped();
+                    boolean acceptsEvents =
+                            node.getIngestRefusal().isEmpty() && committer.canAppend() && store.hasCapacity();
                     if (acceptsEvents
                             && sender.appendIfUnsaved(store, () -> scheduleCommit(process, store, committer))) {
                         committer.commitGroup();
@@ -177,7 +175,7 @@ abstract class SimulatedSite extends StorageServer {
                         addBatch();
                     }
                     boolean hasMergeStep = isMerging() && !sendMergeRequest();
-                    if (acceptsEvents && (hasPendingBatches() || hasMergeStep)) {
+                    if (acceptsEvents && !sender.isStopped() && (hasPendingBatches() || hasMergeStep)) {
                         if (hasMergeStep && (!hasPendingBatches() || random.nextBoolean())) {
                             appendMergeStep(process, store, committer);
                         } else {

@@ -132,15 +132,17 @@ final class LocalRanking {
                 null,
                 null,
                 site.laggingSenders(),
-                hasGap(coverage) ? 1L : null,
-                null);
+                findGapFirst(coverage, site.id()),
+                findLossTime(coverage, site));
         List<TopK.Site> sites = new ArrayList<>(List.of(coveredSite));
         coverage.mergedLogs().forEach(log -> sites.add(describeMergedLog(log, coveredSite, site.catalog())));
+        // As at a coordinator, a loss leaves the status as it is, because the input is complete again.
+        boolean isDegraded = isStale || site.laggingSenders() > 0 || coveredSite.gapFirst() != null;
         Instant now = Instant.now();
         return new TopK(
                 Math.max(previousVersion + 1, now.toEpochMilli()),
                 entry.definition().k(),
-                coveredSite.lacksEvents() ? TopK.Status.DEGRADED : TopK.Status.LIVE,
+                isDegraded ? TopK.Status.DEGRADED : TopK.Status.LIVE,
                 now,
                 List.of(),
                 null,
@@ -156,10 +158,25 @@ final class LocalRanking {
                 entry.hasBackfill() ? Instant.ofEpochMilli(entry.countedFromMs()) : null);
     }
 
-    /** Returns true while the positions that no backfill has added can have events of the ranking. */
-    private boolean hasGap(Coverage coverage) {
-        long startMs = Math.max(coverage.windowStartMs(), entry.countedFromMs());
-        return coverage.first() > 1 && coverage.gaps().stream().anyMatch(gap -> gap.untilMs() >= startMs);
+    /** A backfill bounds the times of the positions that it lacks. Without one, only the catalog shows a late adoption. */
+    private @Nullable Long findGapFirst(Coverage coverage, String siteId) {
+        if (!coverage.gaps().isEmpty()) {
+            return coverage.first() > 1 && coverage.gaps().get(0).untilMs() >= getStartMs(coverage) ? 1L : null;
+        }
+        Long absentWatermark =
+                coverage.hasWindow() ? null : entry.absentWatermarks().get(siteId);
+        return absentWatermark != null && absentWatermark + 1 < coverage.first() ? absentWatermark + 1 : null;
+    }
+
+    private @Nullable Instant findLossTime(Coverage coverage, SiteFacts site) {
+        SiteEntry own = site.catalog().sites().get(site.id());
+        return own != null && own.lostBeforeMs() > Math.max(SiteEntry.NO_LOSS, getStartMs(coverage))
+                ? Instant.ofEpochMilli(own.lostBeforeMs())
+                : null;
+    }
+
+    private long getStartMs(Coverage coverage) {
+        return Math.max(coverage.windowStartMs(), entry.countedFromMs());
     }
 
     /** As in a coordinator's answer, a log whose site is unknown is named by its id. */
