@@ -323,6 +323,10 @@ final class RaftNode implements Closeable {
         electionSwitch.becomeFollowerIf(DivisionInfo::isLeader, reason);
     }
 
+    void raiseTerm(long term) {
+        electionSwitch.raiseTerm(term);
+    }
+
     /**
      * Returns Ratis's channels to {@code peerId}, or none if it does not know that peer. The first carries votes, entries
      * and snapshots, and the second heartbeats. Blocks.

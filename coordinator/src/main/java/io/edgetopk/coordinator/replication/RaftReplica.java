@@ -307,7 +307,7 @@ public final class RaftReplica implements Closeable {
      * @return the reason for a refusal, or empty
      */
     public Optional<String> forceRecovery() {
-        return recovery.forceFence(createReport(), monitor.getReports().values());
+        return recovery.forceFence(createReport(), monitor.getReports().values(), node::raiseTerm);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,14 +90,21 @@ final class ReplicaRecovery {
     /**
      * Accepts the reports at hand as sufficient. Committed entries that only unreachable replicas hold can be lost.
      *
+     * <p>Those replicas can also have later terms, and Raft takes two entries with one term and index for equal. So the term
+     * rises to the wall clock's seconds, which no count of elections reaches.
+     *
      * @return the reason for a refusal, or empty
      */
-    synchronized Optional<String> forceFence(ReplicaReport self, Collection<ReplicaReport> peers) {
+    synchronized Optional<String> forceFence(
+            ReplicaReport self, Collection<ReplicaReport> peers, LongConsumer termSetter) {
         Optional<String> refusal =
                 isRecovered ? Optional.of("has recovered already") : describeOriginConflict(self, peers);
         if (refusal.isEmpty()) {
             LOG.warn("An operator forced recovery with the reports of {} peers", peers.size());
-            installFence(Fence.coverReports(self, peers), self, peers);
+            Fence covering = Fence.coverReports(self, peers);
+            long term = Math.max(covering.term(), Instant.now().getEpochSecond());
+            termSetter.accept(term);
+            installFence(new Fence(term, covering.lastEntry()), self, peers);
         }
         return refusal.map(reason -> "replica " + self.id() + " " + reason);
     }

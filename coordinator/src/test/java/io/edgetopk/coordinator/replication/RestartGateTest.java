@@ -67,6 +67,41 @@ class RestartGateTest {
         assertThat(group.getReplica("b").forceRecovery()).contains("replica b has recovered already");
     }
 
+    /** The absent replica has entries of the term after the backup's, at the indexes that the forced ones write next. */
+    @Test
+    void forcedRecoveryRepeatsNoTermOfTheAbsentReplica() throws Exception {
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "before backup");
+        String firstLeader = group.awaitLeader();
+        List<String> followers = group.getOtherPeers(firstLeader);
+        for (String id : followers) {
+            group.readValues(id);
+        }
+        String restored = followers.get(0);
+        String absent = followers.get(1);
+        group.close();
+        group.backUpDisk(restored);
+        group.startReplica(restored);
+        group.startReplica(absent);
+        group.writeValue(absent, "lost");
+        group.readValues(absent);
+        long lostTerm = group.getReplica(absent).createReport().term();
+        group.close();
+        group.restoreDisk(restored);
+        for (String id : List.of(firstLeader, restored)) {
+            group.simulateReboot(id);
+            group.startReplica(id);
+        }
+
+        for (String id : List.of(firstLeader, restored)) {
+            assertThat(group.getReplica(id).forceRecovery()).isEmpty();
+        }
+        group.writeValue(restored, "forced");
+
+        assertThat(group.getReplica(restored).createReport().term()).isGreaterThan(lostTerm);
+        assertThat(group.readValues(firstLeader)).containsExactly("before backup", "forced");
+    }
+
     @Test
     void twoReplicasRestartWhileTheThirdIsDown() throws Exception {
         group.startGroup("a", "b", "c");

@@ -97,6 +97,15 @@ public final class ElectionSwitch {
         }
     }
 
+    /** Saves {@code term}, unless the replica has reached it. */
+    public void raiseTerm(long term) {
+        synchronized (division) {
+            if (term > division.getInfo().getCurrentTerm()) {
+                invokeMethod(changeToFollower, term, false, "recovery is forced");
+            }
+        }
+    }
+
     /** Ratis accepts the public request for this only while it runs. */
     private void pauseBeforeStart() {
         try {

@@ -1,0 +1,13 @@
+# After a forced recovery, a returning replica served another state
+
+**Found by** a model that checked a record of requests against the promises.
+
+**Symptom.** Two replicas were forced to recover, one of them on an old disk. The third returned with its own disk, was ready, and served frozen counts at older versions.
+
+**Cause.** The forced pair continued from the highest term that it knew, and so elected a leader in a term that the absent replica had entries of. Raft takes entries with one term and index for equal, so the leader appended to the other history.
+
+**Fix.** A forced replica first raises its term to the wall clock's seconds. A fixed step would repeat itself in a second recovery from the same backup. The returning replica's committed entries now conflict with the leader's, so it applies no barrier, and serves nothing.
+
+**Cost.** Terms have ten digits afterwards. The returning replica needs an empty disk, and does not say so.
+
+**Test.** `RestartGateTest.forcedRecoveryRepeatsNoTermOfTheAbsentReplica`.
