@@ -80,7 +80,7 @@ public final class StateSequence {
                 previous.expiry(),
                 List.of(),
                 1,
-                new PeriodState(1, 1, true, clock, PeriodLedger.EMPTY, closings, List.of()),
+                new PeriodState(1, 0, 1, true, clock, PeriodLedger.EMPTY, closings, List.of()),
                 AppliedState.INITIAL.queries());
     }
 }

@@ -144,6 +144,8 @@ class OldCoordinatorStateTest {
                 imported.catalog(),
                 Labels.NONE,
                 Set.of(),
+                0,
+                false,
                 0);
 
         for (int number = 1; number <= 2; number++) {

@@ -7,8 +7,12 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
 import io.edgetopk.protocol.message.Message;
+import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.ranking.RankingDefinition;
+import io.edgetopk.protocol.ranking.Window;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All replicas of a cluster of three sites start again, on their own disks or on backups. */
 final class RollbackTest {
     private final TestCluster cluster = new TestCluster(3, new CoordinatorSettings(2, false, 100_000));
-    private final List<TestSite> majority = cluster.sites.subList(0, 2);
+    private final List<TestSite> majority = List.copyOf(cluster.sites.subList(0, 2));
     private final TestSite absent = cluster.sites.get(2);
 
     @BeforeEach
@@ -80,7 +84,11 @@ final class RollbackTest {
         cluster.runFor(3000);
 
         assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
-        assertThat(cluster.getAnswer().sites()).allMatch(site -> site.generation() == 1);
+        // The disk of a site that has restarted may be a backup too.
+        int expected = doSitesRestart ? 2 : 1;
+        assertThat(cluster.getAnswer().sites())
+                .extracting(Answer.Site::generation)
+                .containsExactly(expected, expected, 1);
     }
 
     @ParameterizedTest
@@ -161,6 +169,150 @@ final class RollbackTest {
                 .isGreaterThanOrEqualTo(getLastSite(before).lostBeforeMs());
     }
 
+    @Test
+    void retirementAfterTheBackupIsRepeated() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        addEventsFor(2);
+        retireAbsentSite();
+
+        restoreBackup(backup, majority);
+
+        assertThat(getLastSite(cluster.getAnswer()).state()).isEqualTo(Answer.SiteState.RETIRED);
+        assertThat(getLastSite(cluster.getAnswer()).generation()).isGreaterThan(1);
+    }
+
+    @Test
+    void siteThatHasReturnedSinceTheBackupIsAwaited() {
+        retireAbsentSite();
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.connect(absent);
+        addEventsFor(2);
+        Answer before = cluster.getAnswer();
+
+        restoreBackup(backup, majority);
+
+        assertThat(getStatus().answer()).isNull();
+        assertThat(getStatus().currentAnswer().excludedSites()).containsExactly(absent.id);
+        cluster.connect(absent);
+        cluster.runFor(3000);
+        assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
+    }
+
+    @Test
+    void siteThatWasResetAndThenMergedStaysMerged() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        TestSite successor = replaceDiskOfAbsentSite();
+        cluster.disconnect(successor);
+        cluster.runFor(3000);
+        cluster.askForMerge(majority.get(0), successor.createMergeSource(), /* isCommitted= */ false);
+        majority.get(0).mergedSites.add(successor);
+        cluster.runFor(3000);
+
+        restoreBackup(backup, majority);
+
+        assertThat(cluster.getAnswer().status()).isEqualTo(Answer.Status.LIVE);
+        assertThat(getLastSite(cluster.getAnswer()).mergedInto()).isEqualTo("s0");
+    }
+
+    @Test
+    void repeatedResetKeepsItsTimeAndItsSiteIsAwaited() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        TestSite successor = replaceDiskOfAbsentSite();
+        Answer.Site before = getLastSite(cluster.getAnswer());
+
+        restoreBackup(backup, majority);
+
+        assertThat(getStatus().answer()).isNull();
+        cluster.connect(successor);
+        cluster.runFor(3000);
+        assertThat(getLastSite(cluster.getAnswer()).lostBeforeMs()).isEqualTo(before.lostBeforeMs());
+        assertThat(getLastSite(cluster.getAnswer()).watermark()).isEqualTo(before.watermark());
+    }
+
+    @Test
+    void resetWhoseSiteHasNotReturnedKeepsTheReports() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.disconnect(absent);
+        cluster.runFor(3000);
+        cluster.commit(Commands.reset(absent.id));
+        cluster.runFor(3000);
+        Answer before = cluster.getAnswer();
+
+        restoreBackup(backup, majority);
+
+        assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ROLLBACK", "GROUP_START"})
+    void secondRestoreOfOneBackupStartsAnotherEra(Barrier.Cause cause) {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        addEventsFor(45);
+        cluster.leaderEpochOffsetMs = 600_000;
+        restoreBackup(backup, cluster.sites);
+        cluster.leaderEpochOffsetMs = 0;
+
+        cluster.startGroup(backup, cause);
+        cluster.sites.forEach(cluster::connect);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getAnswer().version()).isGreaterThan(VersionEra.getMinVersion(2, 0));
+    }
+
+    @Test
+    void siteThatIsNewerThanTheBackupReturnsInANewGeneration() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        TestSite added = addSite("s3");
+        addEventsFor(65);
+        restoreBackup(backup, cluster.sites.subList(0, 3));
+
+        cluster.connect(added);
+        cluster.runFor(3000);
+
+        assertThat(getLastSite(cluster.getAnswer()).generation()).isGreaterThan(1);
+    }
+
+    /** A replica that has kept running has the hellos from when its links were opened. */
+    @Test
+    void helloFromBeforeTheBackupDoesNotHideTheRollback() {
+        cluster.sent.clear();
+        majority.forEach(cluster::restart);
+        cluster.runFor(3000);
+        Map<TestSite, byte[]> oldHellos = new HashMap<>();
+        cluster.sent.stream()
+                .filter(sent -> sent.message() instanceof Message.Hello)
+                .forEach(sent -> oldHellos.put(sent.site(), MessageCodec.encode(sent.message())));
+        byte[] backup = cluster.coordinator.createSnapshot();
+        addEventsFor(65);
+        cluster.frameMutation = (site, frame) -> oldHellos.containsKey(site) ? oldHellos.remove(site) : frame;
+
+        restoreBackup(backup, majority);
+
+        assertThat(getStatus().answer()).isNull();
+        assertThat(getStatus().currentAnswer().version()).isGreaterThan(VersionEra.getMinVersion(1, 0));
+    }
+
+    @Test
+    void resultOfAQueryDoesNotReturnWithTheBackup() {
+        cluster.sites.forEach(cluster::disconnect);
+        cluster.runFor(3000);
+        RankingDefinition query = RankingDefinition.createDefault(1, true).withWindow(new Window.Past(1, 2, List.of()));
+        cluster.commit(Commands.updateQueries(QueryCommand.ofStart("q", query)));
+        cluster.runFor(15_000);
+        cluster.commit(Commands.createBarrier());
+        cluster.commit(Commands.updateQueries(QueryCommand.REMOVE_ENDED));
+        assertThat(cluster.coordinator
+                        .getQueries()
+                        .findStatus("q")
+                        .orElseThrow()
+                        .result())
+                .isNotNull();
+
+        cluster.startGroup(cluster.coordinator.createSnapshot(), Barrier.Cause.ROLLBACK);
+
+        assertThat(cluster.coordinator.getQueries().findStatus("q")).isEmpty();
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {
@@ -187,6 +339,37 @@ final class RollbackTest {
         cluster.runFor(65_000);
 
         assertThat(countNotices()).isZero();
+    }
+
+    private void restoreBackup(byte[] backup, List<TestSite> runningSites) {
+        cluster.startGroup(backup, Barrier.Cause.GROUP_START);
+        runningSites.forEach(cluster::connect);
+        cluster.runFor(5000);
+    }
+
+    private void retireAbsentSite() {
+        cluster.disconnect(absent);
+        cluster.runFor(3000);
+        assertThat(cluster.commit(Commands.retire(absent.id))).isEmpty();
+        cluster.runFor(1000);
+    }
+
+    private TestSite replaceDiskOfAbsentSite() {
+        cluster.disconnect(absent);
+        cluster.runFor(3000);
+        assertThat(cluster.commit(Commands.resetAndDiscard(absent.id))).isEmpty();
+        TestSite successor = addSite(absent.id);
+        successor.add("a", 7);
+        cluster.runFor(3000);
+        return successor;
+    }
+
+    private TestSite addSite(String siteId) {
+        var site = new TestSite(siteId, 1000, () -> TestCluster.START_EPOCH_MS + cluster.getNowMs());
+        cluster.sites.add(site);
+        cluster.restart(site);
+        cluster.runFor(3000);
+        return site;
     }
 
     private static Answer.Site getLastSite(Answer answer) {

@@ -153,6 +153,25 @@ final class TestCluster {
         handleCoordinatorOutput(coordinator.handleLeaderChanged(term, "c1", true, nowMs));
     }
 
+    /**
+     * Runs {@code commands} in a second cluster with the same id, whose roster has only {@code site}. This cluster then continues in a new
+     * term, without a link.
+     */
+    void rehearseRebuild(TestSite site, Runnable commands) {
+        byte[] snapshot = coordinator.createSnapshot();
+        Map<String, Answer> ownAnswers = Map.copyOf(lastAnswers);
+        lastAnswers.clear();
+        startEmptyCoordinator();
+        commit(Commands.initialize(CLUSTER_ID, List.of(site.id)));
+        restart(site);
+        runFor(3000);
+        commands.run();
+        runFor(3000);
+        lastAnswers.clear();
+        lastAnswers.putAll(ownAnswers);
+        startGroup(snapshot, Command.Barrier.Cause.RESTART);
+    }
+
     /** Elects the same replica again. Its links stay open, and its uncommitted batch is lost. */
     void reelectLeader() {
         handleCoordinatorOutput(coordinator.handleLeaderChanged(++term, "c1", true, nowMs));

@@ -43,6 +43,9 @@ final class BackupService implements LinkListener {
     /** Only the file thread uses it. */
     private long clusterId;
 
+    /** The same. */
+    private int versionEra;
+
     BackupService(Path dataDirectory, int linkBytesPerSecond, SiteLog log, LinkListener driver) {
         files = new BackupFiles(dataDirectory);
         this.linkBytesPerSecond = linkBytesPerSecond;
@@ -84,13 +87,21 @@ final class BackupService implements LinkListener {
         if (saved.equals(registration)) {
             return;
         }
-        Set<Integer> previousIds = rankingIds;
+        // The era decreases only when the site gives up another cluster's history, whose answers must not be restored
+        // here.
+        boolean replacesHistory = registration != null && saved.versionEra() < registration.versionEra();
+        Set<Integer> previousIds = replacesHistory ? Set.of() : rankingIds;
         Set<Integer> currentIds = saved.catalog().collectClosings().keySet();
         registration = saved;
         rankingIds = currentIds;
         fileThread.execute(() -> {
             clusterId = saved.clusterId();
+            versionEra = saved.versionEra();
             try {
+                if (replacesHistory) {
+                    files.retainRankings(clusterId, Set.of());
+                }
+
                 files.retainRankings(clusterId, currentIds);
             } catch (IOException | UncheckedIOException e) {
                 LOG.warn("Cannot delete the final answers of a deleted ranking: {}", e.toString());
@@ -107,7 +118,7 @@ final class BackupService implements LinkListener {
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Cannot list the final answers of the ranking with id={}: {}", rankingId, e.toString());
         }
-        var offer = new Offer(clusterId, linkBytesPerSecond, rankingId, timesMs);
+        var offer = new Offer(clusterId, versionEra, linkBytesPerSecond, rankingId, timesMs);
         receivers.forEach(link -> sendMessage(link, offer));
     }
 

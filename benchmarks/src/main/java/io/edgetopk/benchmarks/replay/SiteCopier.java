@@ -78,7 +78,9 @@ final class SiteCopier {
                     open.catalog(),
                     open.labels(),
                     open.retainedCountsIds(),
-                    open.publishedVersion());
+                    open.publishedVersion(),
+                    open.isProcessConfirmed(),
+                    open.issuedAtMs());
         }
         throw new IllegalArgumentException("update=" + update + " cannot be copied to another site");
     }

@@ -5,6 +5,7 @@ import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.coordinator.Stamp;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +52,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
 
     private record Old(OldLog log) implements Phase {}
 
-    private record Importing(Conversion conversion, ImportChunks received) implements Phase {}
+    private record Importing(Conversion conversion, ImportChunks received, boolean hasRolledBack) implements Phase {}
 
     private record Live() implements Phase {}
 
@@ -96,7 +97,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     @Override
     public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
         if (ImportChunks.isChunk(command)) {
-            applyChunk(logIndex, term, command);
+            applyChunk(logIndex, new Stamp(term, monotonicMs, epochMs), command);
             return Optional.empty();
         }
         int formatVersion = OldLog.readFormatVersion(command);
@@ -109,13 +110,17 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
             if (old.log().hasFormat(formatVersion)) {
                 return old.log().applyCommand(stamp, command);
             } else if (formatVersion >= FormatVersion.FIRST_READABLE) {
-                phase = new Importing(new Conversion(() -> old.log().convertState(stamp)), new ImportChunks());
+                phase = new Importing(new Conversion(() -> old.log().convertState(stamp)), new ImportChunks(), false);
             }
         }
         if (isOld) {
             return Optional.of("the command is from a replica of an earlier release: upgrade that replica");
         }
         hasAppliedOwnFormat = true;
+        if (phase instanceof Importing importing
+                && Arrays.equals(command, createBarrierCommand(RecoveryState.ROLLED_BACK))) {
+            phase = new Importing(importing.conversion(), importing.received(), true);
+        }
         return phase instanceof Live
                 ? live.applyCommand(logIndex, term, monotonicMs, epochMs, command)
                 : Optional.of("the cluster " + IMPORTING + ": repeat the command");
@@ -197,10 +202,19 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
         }
     }
 
-    private void applyChunk(long logIndex, long term, byte[] command) {
-        if (phase instanceof Importing importing && importing.received().addChunk(term, command)) {
+    private void applyChunk(long logIndex, Stamp stamp, byte[] command) {
+        if (phase instanceof Importing importing && importing.received().addChunk(stamp.term(), command)) {
             importing.conversion().releaseMemory();
             restoreSnapshot(logIndex, importing.received().takeSnapshot());
+            if (importing.hasRolledBack() && phase instanceof Live) {
+                // The old log is a backup, and no replica repeats the barrier that said so.
+                live.applyCommand(
+                        logIndex,
+                        stamp.term(),
+                        stamp.monotonicMs(),
+                        stamp.epochMs(),
+                        createBarrierCommand(RecoveryState.ROLLED_BACK));
+            }
             LOG.info("Imported the data of an earlier release at log index {}", logIndex);
         }
     }

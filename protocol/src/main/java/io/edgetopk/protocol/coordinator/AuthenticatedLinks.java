@@ -5,6 +5,7 @@ import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The site of each open link of a replica, unless the link's TLS certificate is revoked. */
@@ -32,6 +33,10 @@ final class AuthenticatedLinks {
     String findSiteId(long linkId) {
         Peer peer = peers.get(linkId);
         return peer == null ? null : peer.siteId();
+    }
+
+    long getIssuedAtMs(long linkId) {
+        return Objects.requireNonNull(peers.get(linkId)).issuedAtMs();
     }
 
     /** Call it after each entry. It reads the links only if the catalog's sites have changed. */

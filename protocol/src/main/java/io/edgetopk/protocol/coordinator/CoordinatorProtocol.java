@@ -307,6 +307,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
                                 state.rankings.find(entry.id()) == null ? null : getStatus(entry)))));
         return new PeriodState(
                 state.getClusterId(),
+                state.getVersionEra(),
                 getCatalog().version(),
                 isCatalogKnown(),
                 state.getClockReading(),
@@ -508,7 +509,7 @@ public final class CoordinatorProtocol implements LinkProtocol {
         Message message =
                 fragments.computeIfAbsent(linkId, id -> new Fragments()).decodeFrame(frame);
         if (message instanceof Hello hello) {
-            handleHello(new SiteLink(linkId, siteId, hello), nowMs, output);
+            handleHello(new SiteLink(linkId, siteId, authenticatedLinks.getIssuedAtMs(linkId), hello), nowMs, output);
         } else if (link == null || !SESSION_MESSAGES.contains(message.getClass())) {
             throw new MalformedDataException(message.getClass().getSimpleName() + " is not expected here");
         } else {

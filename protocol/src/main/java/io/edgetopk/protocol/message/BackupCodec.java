@@ -41,6 +41,7 @@ public final class BackupCodec {
         if (message instanceof Offer offer) {
             writer.writeEnum(Type.OFFER);
             writer.writeLong(offer.clusterId());
+            writer.writeUnsigned(offer.versionEra());
             writer.writeUnsigned(offer.linkBytesPerSecond());
             writer.writeUnsigned(offer.rankingId());
             writeTimes(writer, offer.timesMs());
@@ -81,6 +82,7 @@ public final class BackupCodec {
             case OFFER ->
                 new Offer(
                         reader.readLong(),
+                        reader.readInt("versionEra"),
                         reader.readInt("linkBytesPerSecond", 1, Integer.MAX_VALUE),
                         reader.readInt("ranking id"),
                         readTimes(reader));

@@ -12,8 +12,10 @@ public sealed interface BackupMessage {
     /**
      * Site to replica: the answers that the site has of one calendar ranking in its catalog. It is repeated on every link when they
      * change, before the reply to the request that has changed them.
+     *
+     * @param versionEra as in the site's hello
      */
-    record Offer(long clusterId, int linkBytesPerSecond, int rankingId, SortedSet<Long> timesMs)
+    record Offer(long clusterId, int versionEra, int linkBytesPerSecond, int rankingId, SortedSet<Long> timesMs)
             implements BackupMessage {}
 
     /** Replica to site. An answer is named by its ranking and the time at which the history stores it. */

@@ -43,6 +43,7 @@ public sealed interface Message {
      * @param labels they select the rankings of the session
      * @param retainedCountsIds the session's other rankings: earlier labels selected them, and the log has their counts
      * @param publishedVersion that of the last {@link Published}, or 0
+     * @param isProcessConfirmed true once a leader has sent this process a {@link Confirmation}, so that its log is no backup
      */
     record Hello(
             int minWireVersion,
@@ -57,7 +58,8 @@ public sealed interface Message {
             RankingCatalog catalog,
             SortedMap<String, String> labels,
             Set<Integer> retainedCountsIds,
-            long publishedVersion)
+            long publishedVersion,
+            boolean isProcessConfirmed)
             implements Message {
         public StreamId getStreamId(int rankingId) {
             return new StreamId(incarnationId, streamNumbers.getOrDefault(rankingId, 0));
@@ -71,6 +73,8 @@ public sealed interface Message {
      * @param certifiedIncarnationId with {@code certifiedWatermark}, the history that the log must contain; or 0
      * @param versionEra for the site to save, and to repeat in its hellos
      * @param streams one for each entry of {@code catalog} that the hello selects
+     * @param maxToldVersion a site that has saved a later version sends a new hello, because its last one may be old
+     * @param replacesHistory true if the hello was from another cluster's history, which the site then gives up for this one
      */
     record Resume(
             long term,
@@ -82,7 +86,9 @@ public sealed interface Message {
             int versionEra,
             RankingCatalog catalog,
             List<StreamStart> streams,
-            Schedule schedule)
+            Schedule schedule,
+            long maxToldVersion,
+            boolean replacesHistory)
             implements Message {}
 
     /**
@@ -124,7 +130,9 @@ public sealed interface Message {
             /** Another process of the site is reporting. */
             OTHER_PROCESS,
             /** Another site counts the log's events since a merge. */
-            MERGED_LOG
+            MERGED_LOG,
+            /** Another cluster with the same id has made the log drop counts that this one has a certificate for. */
+            OTHER_HISTORY
         }
     }
 

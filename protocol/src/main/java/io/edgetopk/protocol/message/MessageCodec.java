@@ -255,6 +255,7 @@ public final class MessageCodec {
         Labels.writeLabels(writer, hello.labels());
         RankingCatalog.writeCountsIds(writer, hello.retainedCountsIds());
         writer.writeUnsigned(hello.publishedVersion());
+        writer.writeBoolean(hello.isProcessConfirmed());
     }
 
     private static Hello readHello(BitReader reader) {
@@ -291,7 +292,8 @@ public final class MessageCodec {
                 RankingCatalog.read(reader),
                 Labels.readLabels(reader),
                 RankingCatalog.readCountsIds(reader),
-                reader.readUnsigned());
+                reader.readUnsigned(),
+                reader.readBoolean());
     }
 
     private static void writeResume(BitWriter writer, Resume resume) {
@@ -307,6 +309,8 @@ public final class MessageCodec {
         writer.writeUnsigned(resume.certifiedWatermark());
         resume.streams().forEach(stream -> writeStreamStart(writer, stream));
         writeSchedule(writer, resume.schedule());
+        writer.writeLong(resume.maxToldVersion());
+        writer.writeBoolean(resume.replacesHistory());
     }
 
     private static Resume readResume(BitReader reader) {
@@ -326,7 +330,9 @@ public final class MessageCodec {
                 Stream.generate(() -> readStreamStart(reader))
                         .limit(streamCount)
                         .toList(),
-                readSchedule(reader));
+                readSchedule(reader),
+                reader.readLong(),
+                reader.readBoolean());
     }
 
     private static Message readBulkMessage(BitReader reader) {

@@ -169,6 +169,18 @@ public record RankingCatalog(
                 || (site.merge() != null && known.merge() == null && findMerge(site.logId()) == null);
     }
 
+    /** Returns true if this catalog has a change that {@code other} lacks. In one history, no site's catalog is ahead of the cluster's. */
+    public boolean isAheadOf(RankingCatalog other) {
+        return isNewerThan(other)
+                || sites.values().stream().anyMatch(site -> site.isAheadOf(other.getSite(site.siteId())));
+    }
+
+    /** Returns the entry of any site, which is {@link SiteEntry#createEmpty} if the catalog has none. */
+    public SiteEntry getSite(String siteId) {
+        SiteEntry entry = sites.get(siteId);
+        return entry == null ? SiteEntry.createEmpty(siteId) : entry;
+    }
+
     /** Returns {@link SiteEntry#revokedBeforeMs} of any site. */
     public long getRevokedBeforeMs(String siteId) {
         SiteEntry entry = sites.get(siteId);

@@ -69,6 +69,10 @@ final class IngestGate {
         closeUntilConfirmed();
     }
 
+    boolean isConfirmed() {
+        return isConfirmed;
+    }
+
     boolean isRefusedAs(Refusal.Reason reason) {
         return refusal == reason;
     }
@@ -93,6 +97,10 @@ final class IngestGate {
         return Optional.ofNullable(refusal).map(reason -> switch (reason) {
             case OTHER_LOG -> "site " + siteId + " is registered with another log";
             case OTHER_CLUSTER -> "the log of site " + siteId + " belongs to another cluster";
+            case OTHER_HISTORY ->
+                "site " + siteId
+                        + " was connected to another cluster with the same id, which has deleted a ranking or closed a period:"
+                        + " restore its data directory, or give those counts up with 'edgetopk sites reset'";
             case TOO_MANY_SITES -> "the cluster has reached its limit of sites";
             case LOG_OF_OTHER_SITE ->
                 "the log of site " + siteId + " is also registered under another site, so its events would count twice:"

@@ -5,6 +5,7 @@ import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.VersionEra;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.link.Fragments;
@@ -347,19 +348,20 @@ public final class SiteProtocol implements LinkProtocol {
         } else if (saved.clusterId() != resume.clusterId()) {
             handleRefusal(linkId, new Refusal(Refusal.Reason.OTHER_CLUSTER, 0), nowMs, output);
             return;
-        } else if (saved.catalog().isNewerThan(resume.catalog())) {
-            // Adopting an old catalog would delete the rankings that were created since.
+        } else if (!resume.replacesHistory() && isAheadOf(saved, resume)) {
+            // The hello is older than what the site has saved since, and may have hidden that the leader's log has lost
+            // entries.
             sendHellos(List.of(linkId), output);
             return;
         }
         boolean diverged = resume.certifiedIncarnationId() != 0
                 && !log.containsHistory(resume.certifiedIncarnationId(), resume.certifiedWatermark());
-        int versionEra = Math.max(saved.versionEra(), resume.versionEra());
+
         Registration received = new Registration(
                 resume.clusterId(),
                 resume.generation(),
                 diverged,
-                versionEra,
+                resume.versionEra(),
                 resume.catalog(),
                 settings.labels(),
                 retainedCountsIds);
@@ -373,6 +375,9 @@ public final class SiteProtocol implements LinkProtocol {
             boolean isAhead =
                     eventClock.isInFuture(leaderEpochMs, nowMs) || isCreationTimeAhead(saved, received, nowMs);
             output.tasks().add(new StoreTask.SaveRegistration(received, linkId, resume, false, isAhead));
+            return;
+        } else if (resume.replacesHistory()) {
+            sendHellos(locator.getLinkIds(), output); // Every replica has the hello of the other history.
             return;
         }
         gate.handleSession();
@@ -391,6 +396,18 @@ public final class SiteProtocol implements LinkProtocol {
             // The leader takes a site's newest hello, so a direct link to it, if there is one, replaces the relay.
             sendHellos(locator.getDirectLinkIds(), output);
         }
+    }
+
+    private boolean isAheadOf(Registration saved, Resume resume) {
+        return saved.versionEra() > resume.versionEra()
+                || saved.catalog().isAheadOf(resume.catalog())
+                || getPublishedVersion(saved) > resume.maxToldVersion();
+    }
+
+    /** A version of the saved era or a later one is from a history that the site has given up. */
+    private long getPublishedVersion(Registration saved) {
+        long version = publishedVersion.getVersion();
+        return version < VersionEra.getMinVersion(saved.versionEra(), 0) ? version : 0;
     }
 
     /** The session continues, so the other rankings lose no tick. A site that cannot follow asks for a new one. */
@@ -519,10 +536,11 @@ public final class SiteProtocol implements LinkProtocol {
                         .forEach(linkId -> send(linkId, copies, Delivery.STREAM, output)));
     }
 
-    /** A refused process may have saved events while it could not reach the leader. */
+    /** A refused or diverged process may have saved events while it could not reach the leader. */
     private void sendForkCheck(long linkId, Output output) {
-        boolean mayBeFork =
-                gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS) || gate.isRefusedAs(Refusal.Reason.MERGED_LOG);
+        boolean mayBeFork = gate.isRefusedAs(Refusal.Reason.OTHER_PROCESS)
+                || gate.isRefusedAs(Refusal.Reason.MERGED_LOG)
+                || log.getRegistration().filter(Registration::diverged).isPresent();
         if (mayBeFork && locator.isLeaderLink(linkId) && log.getWatermark() > 0) {
             send(linkId, new ForkCheck(log.getLastEventIncarnationId(), log.getWatermark()), Delivery.STREAM, output);
         }
@@ -572,7 +590,8 @@ public final class SiteProtocol implements LinkProtocol {
                 registration.catalog(),
                 settings.labels(),
                 retainedCountsIds,
-                publishedVersion.getVersion());
+                getPublishedVersion(registration),
+                gate.isConfirmed());
     }
 
     private MessageSender createSender(long linkId, Output output) {

@@ -21,7 +21,7 @@ class BackupCodecTest {
                 .toList());
         var text = new StringBuilder();
         for (BackupMessage message : List.of(
-                new BackupMessage.Offer(77, 32_000, 5, timesMs),
+                new BackupMessage.Offer(77, 1, 32_000, 5, timesMs),
                 new BackupMessage.Delete(5, -1),
                 new BackupMessage.Read(5, TIME_MS, 4000, 2000),
                 new BackupMessage.Write(5, TIME_MS, 4000, chunk),

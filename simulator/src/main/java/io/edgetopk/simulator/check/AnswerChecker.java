@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,12 +83,18 @@ public final class AnswerChecker {
         checkers.values().forEach(RankingInvariants::handleLogErased);
     }
 
-    /** Continues after the first {@code entryCount} entries, to which backups have returned the log. No answer may go back. */
-    public void handleLogRestored(long entryCount) {
-        rankingsByIndex
-                .subList(Math.toIntExact(entryCount), rankingsByIndex.size())
-                .clear();
-        expiryMs = Long.MIN_VALUE;
+    /**
+     * Call it at a backup. The result continues after as many entries as its argument says, to which that backup has returned the
+     * log. No answer may go back.
+     */
+    public LongConsumer captureLog() {
+        List<Map<String, RankingStatus>> captured = List.copyOf(rankingsByIndex);
+        return entryCount -> {
+            rankingsByIndex.clear();
+            rankingsByIndex.addAll(captured.subList(0, Math.toIntExact(entryCount)));
+            expiryMs = Long.MIN_VALUE;
+            checkers.values().forEach(RankingInvariants::handleLogRestored);
+        };
     }
 
     /** Returns the rankings of the last entry, by name. */

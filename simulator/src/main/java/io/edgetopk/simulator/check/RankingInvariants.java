@@ -50,6 +50,7 @@ public final class RankingInvariants {
     private Set<VerificationResult> checkedResults = Set.of();
     private boolean hasAnswer;
     private boolean isRebuilt;
+    private boolean isRestored;
 
     /** When the creation could first be confirmed to the operator. */
     private long adoptedAtUs = Long.MAX_VALUE;
@@ -123,9 +124,13 @@ public final class RankingInvariants {
         isRebuilt = true;
     }
 
-    /** Only a rebuilt cluster forgets a site, and only one that has returned without the labels and the counts. */
+    void handleLogRestored() {
+        isRestored = true;
+    }
+
+    /** Only a rebuilt cluster forgets a site, and a restored one a kept log, and only one without the labels and the counts. */
     private boolean mayBeDropped(String siteId) {
-        return isRebuilt && hasLackedLabels(siteId);
+        return (isRebuilt || (isRestored && ExpectedLog.isKeptLog(siteId))) && hasLackedLabels(siteId);
     }
 
     /**

@@ -6,6 +6,7 @@ import io.edgetopk.protocol.datagram.Delivery;
 import io.edgetopk.protocol.message.BackupCodec;
 import io.edgetopk.protocol.message.BackupMessage;
 import io.edgetopk.protocol.message.BackupMessage.Chunk;
+import io.edgetopk.protocol.site.Registration;
 import io.edgetopk.protocol.site.SiteLog;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -77,8 +78,11 @@ final class SimulatedBackup {
                 .filter(id -> id.rankingId() == rankingId)
                 .map(AnswerId::timeMs)
                 .collect(Collectors.toCollection(TreeSet::new));
-        long clusterId = log.getRegistration().orElseThrow().clusterId();
-        sendMessage(linkId, new BackupMessage.Offer(clusterId, node.getLinkBytesPerSecond(), rankingId, timesMs));
+        Registration saved = log.getRegistration().orElseThrow();
+        sendMessage(
+                linkId,
+                new BackupMessage.Offer(
+                        saved.clusterId(), saved.versionEra(), node.getLinkBytesPerSecond(), rankingId, timesMs));
     }
 
     private void sendMessage(long linkId, BackupMessage message) {

@@ -5,6 +5,7 @@ import static io.edgetopk.simulator.faults.RandomChoices.drawElement;
 
 import io.edgetopk.protocol.coordinator.Commands;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,6 +20,7 @@ record ClusterRestore(SimulationContext context, Liveness liveness) {
 
     void run() {
         LongSupplier restore = context.cluster.backUpCoordinators();
+        LongConsumer restoreChecker = context.checker.captureLog();
         context.scheduler.runFor(SETTLING_US);
         if (context.random.nextBoolean()) {
             context.submitToLeader(RankingCommands.drawCreation(context.random));
@@ -30,7 +32,7 @@ record ClusterRestore(SimulationContext context, Liveness liveness) {
             // A known issue: without events the leader sends no notice, so the backup escapes.
             return;
         }
-        context.checker.handleLogRestored(restore.getAsLong());
+        restoreChecker.accept(restore.getAsLong());
         context.queries.handleLogReplaced();
         List<SimulatedSite> sites = context.getRunningSites();
         SimulatedSite absent = drawElement(context.random, sites);

@@ -22,6 +22,8 @@ public enum Feature {
     REBUILD_AFTER_RESET,
     /** The coordinators were restored from backups while a site was down. */
     RESTORE_WITH_ABSENT_SITE,
+    /** One backup was restored after retirements, resets, merges or rebuilds that the operator did not repeat. */
+    RESTORE_AFTER_COMMANDS,
     /** A log was merged into another site, after the first receiver had saved it and had been cut off. */
     SECOND_RECEIVER,
     /** An answer counted the reports of a log that a reset had replaced. */

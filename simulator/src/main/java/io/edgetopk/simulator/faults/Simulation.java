@@ -76,6 +76,7 @@ public final class Simulation {
     private static final double CALENDAR_PROBABILITY = 0.3;
     private static final double COMBINED_REMOVAL_PROBABILITY = 0.7;
     private static final double RESTORE_PROBABILITY = 0.15;
+    private static final double REPEATED_RECOVERY_PROBABILITY = 0.08;
     private static final double KEEPALIVE_LOSS_PROBABILITY = 0.1;
     private static final double CLOCK_CORRECTION_PROBABILITY = 0.7;
 
@@ -86,6 +87,7 @@ public final class Simulation {
     private final SimulationContext context;
     private final FaultInjector injector;
     private final Liveness liveness;
+    private final boolean isFocusedOnRecoveries;
     private long nextOperatorActionUs;
     private boolean hasJustReset;
 
@@ -102,6 +104,11 @@ public final class Simulation {
     }
 
     Simulation(SimulationContext context, List<FaultKind> selectedKinds) {
+        this(context, selectedKinds, false);
+    }
+
+    Simulation(SimulationContext context, List<FaultKind> selectedKinds, boolean isFocusedOnRecoveries) {
+        this.isFocusedOnRecoveries = isFocusedOnRecoveries;
         this.context = context;
         injector = new FaultInjector(context, selectedKinds);
         liveness = new Liveness(context);
@@ -157,6 +164,8 @@ public final class Simulation {
         relayEndCheck.run();
         runWithProbability("silence", liveness.hasLowLimit() ? 1 : SINGLE_FAULT_PROBABILITY, this::observeSilence);
         runWithProbability("loss of keepalives", KEEPALIVE_LOSS_PROBABILITY, this::loseKeepalives);
+        double recoveryProbability = isFocusedOnRecoveries ? 1 : REPEATED_RECOVERY_PROBABILITY;
+        runWithProbability("repeated recoveries", hasSeveralSites() ? recoveryProbability : 0, this::repeatRecoveries);
         return new Summary(
                 context.scheduler.getEventCount(),
                 injector.getFaultCount(),
@@ -315,6 +324,14 @@ public final class Simulation {
             throw new PromiseViolation(
                     "P5: site=" + site.getName() + " ended its link after " + lossCount + " lost keepalives");
         }
+    }
+
+    private void repeatRecoveries() {
+        context.sites.forEach(site -> site.setProducing(true));
+        var rebuild = new ClusterRebuild(context, liveness);
+        new RepeatedRecoveries(
+                        context, liveness, List.of(this::mergeSite, this::resetLostSite, this::loseDisk, rebuild::run))
+                .run();
     }
 
     private void mergeSite() {

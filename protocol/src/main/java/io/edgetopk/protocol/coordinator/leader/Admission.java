@@ -12,7 +12,6 @@ import io.edgetopk.protocol.message.Message.MergeReply;
 import io.edgetopk.protocol.message.Message.MergeRequest;
 import io.edgetopk.protocol.message.Message.Refusal;
 import io.edgetopk.protocol.ranking.RankingCatalog;
-import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *   <tr><td>waiting<td>refused for a cause that can end, or behind an inherited holder; checked again at each scan<td>opening
  *   <tr><td>opening<td>its {@link Open} is not committed yet<td>admitted, waiting, rejected
  *   <tr><td>admitted<td>has the session<td>opening, after a new hello or a new catalog
- *   <tr><td>rejected<td>the log or the cluster is another one<td>opening, after a new hello
+ *   <tr><td>rejected<td>the log, the cluster or its history is another one<td>opening, after a new hello
  * </table>
  */
 final class Admission {
@@ -87,7 +86,7 @@ final class Admission {
             return false;
         }
         Hello hello = link.hello();
-        boolean isCatalogNewer = hello.catalog().isNewerThan(state.rankings.getCatalog());
+
         openingLinks.add(link);
         openedLinks.put(link.siteId(), link);
         openingCounts.merge(ProcessId.of(link), 1, Integer::sum);
@@ -98,13 +97,15 @@ final class Admission {
                         hello.generation(),
                         hello.logId(),
                         hello.versionEra(),
-                        isCatalogNewer
+                        isAhead(link)
                                 ? hello.catalog()
                                 : RankingCatalog.INITIAL.withSites(
                                         hello.catalog().findSitesNewerThan(state.rankings.getCatalog())),
                         hello.labels(),
                         hello.retainedCountsIds(),
-                        hello.publishedVersion()),
+                        hello.publishedVersion(),
+                        hello.isProcessConfirmed(),
+                        link.issuedAtMs()),
                 dueMs);
         return true;
     }
@@ -151,12 +152,19 @@ final class Admission {
         SiteRecord site = state.sites.find(link.siteId());
         if (link.hello().clusterId() != 0 && link.hello().clusterId() != state.getClusterId()) {
             sendRefusal(link, Refusal.Reason.OTHER_CLUSTER, output);
+        } else if (state.rollbackCheck.isHeld(link.siteId())) {
+            waitingLinks.put(link.id(), new Waiting(link, null));
         } else if (site == null) {
             sendRefusal(link, Refusal.Reason.TOO_MANY_SITES, output);
         } else if (site.isUnbound()) {
             link.close("a later hello has brought a reset of the site", output);
         } else if (site.getLogId() != link.hello().logId()) {
             sendRefusal(link, Refusal.Reason.OTHER_LOG, output);
+        } else if (state.hasDroppedCounts(
+                site, link.hello().versionEra(), link.hello().catalog())) {
+            sendRefusal(link, Refusal.Reason.OTHER_HISTORY, output);
+        } else if (!state.rollbackCheck.hasConnected(site.id)) {
+            waitingLinks.put(link.id(), new Waiting(link, null)); // A rollback has followed its Open.
         } else {
             return Optional.of(link);
         }
@@ -166,8 +174,7 @@ final class Admission {
     /** Marks a merged site as forked if the log of {@code link} has events that the merge lacks. */
     void compareWithMerge(SiteLink link, ForkCheck check, long dueMs) {
         SiteRecord site = state.sites.findByLog(link.hello().logId());
-        RegisteredMerge merge = state.sites.findMerge(link.hello().logId());
-        if (site != null && merge != null && check.watermark() > merge.log().watermark()) {
+        if (site != null && site.isMergedWithout(check.incarnationId(), check.watermark())) {
             batcher.add(new MarkForked(site.id, site.getGeneration()), dueMs);
         }
     }
@@ -210,7 +217,7 @@ final class Admission {
             reason = Refusal.Reason.MERGED_LOG;
         } else if (state.sites.isLogOfOtherSite(link.siteId(), link.hello().logId())) {
             reason = Refusal.Reason.LOG_OF_OTHER_SITE;
-        } else if (needsCompleteRoster(link)) {
+        } else if (needsCompleteRoster(link) || needsMoreVoters(link)) {
             reason = null;
         } else {
             return false;
@@ -220,6 +227,17 @@ final class Admission {
         }
         waitingLinks.put(link.id(), new Waiting(link, reason));
         return true;
+    }
+
+    private boolean isAhead(SiteLink link) {
+        return state.rollbackCheck.isAhead(
+                link.hello().versionEra(), link.hello().catalog());
+    }
+
+    private boolean needsMoreVoters(SiteLink link) {
+        return state.rollbackCheck.isHeld(link.siteId())
+                && isAhead(link)
+                && state.rollbackCheck.isUndecided(link.siteId());
     }
 
     /** A site that a rebuild still awaits may have the merge of a site that is not on the roster, or a ranking that an empty log lacks. */

@@ -125,7 +125,10 @@ final class Session {
                         Math.min(state.getVersionEra() + 1, VersionEra.MAX),
                         state.rankings.getCatalog(),
                         starts,
-                        schedule),
+                        schedule,
+                        state.rollbackCheck.getMaxToldVersion(link.siteId()),
+                        state.rollbackCheck.isAhead(
+                                link.hello().versionEra(), link.hello().catalog())),
                 output);
         // The site cannot answer before the catalog has arrived. The factor allows for headers and retransmissions.
         heardAtMs =

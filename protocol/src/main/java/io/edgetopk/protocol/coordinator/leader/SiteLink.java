@@ -6,8 +6,8 @@ import io.edgetopk.protocol.link.Fragments;
 import io.edgetopk.protocol.message.Message;
 import io.edgetopk.protocol.message.Message.Hello;
 
-/** A link on which an authenticated site has sent {@code hello}. */
-public record SiteLink(long id, String siteId, Hello hello) {
+/** A link on which an authenticated site has sent {@code hello}. Its TLS certificate was issued at {@code issuedAtMs}. */
+public record SiteLink(long id, String siteId, long issuedAtMs, Hello hello) {
 
     public int send(Message message, Output output) {
         return send(message, Delivery.STREAM, output);

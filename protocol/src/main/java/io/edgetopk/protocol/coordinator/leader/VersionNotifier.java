@@ -29,7 +29,9 @@ final class VersionNotifier {
         }
         long version = state.rollbackCheck.getMaxVersion();
         sessions.stream()
-                .filter(session -> session.isConfirmed() && session.getToldVersion() < version)
+                .filter(session -> session.isConfirmed()
+                        && session.getToldVersion() < version
+                        && state.rollbackCheck.isCompared(session.getSiteId()))
                 .min(Comparator.comparingLong(Session::getToldVersion))
                 .ifPresent(session -> {
                     session.sendPublishedVersion(version, output);

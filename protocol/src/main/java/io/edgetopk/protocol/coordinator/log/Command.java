@@ -81,10 +81,12 @@ public sealed interface Command {
     /**
      * A site has connected.
      *
-     * @param catalog the site's, if it is newer than the cluster's; otherwise the initial one
+     * @param catalog the site's, if its era or catalog is ahead of the cluster's; otherwise the initial one, with any merges that the cluster lacks
      * @param labels those of the hello
      * @param retainedCountsIds the same
      * @param publishedVersion the same
+     * @param isProcessConfirmed the same
+     * @param issuedAtMs when the TLS certificate of the link was issued
      */
     record Open(
             String siteId,
@@ -96,7 +98,9 @@ public sealed interface Command {
             RankingCatalog catalog,
             SortedMap<String, String> labels,
             Set<Integer> retainedCountsIds,
-            long publishedVersion)
+            long publishedVersion,
+            boolean isProcessConfirmed,
+            long issuedAtMs)
             implements Update {}
 
     /**

@@ -196,6 +196,8 @@ public final class CommandCodec {
             Labels.writeLabels(writer, open.labels());
             RankingCatalog.writeCountsIds(writer, open.retainedCountsIds());
             writer.writeUnsigned(open.publishedVersion());
+            writer.writeBoolean(open.isProcessConfirmed());
+            writer.writeLong(open.issuedAtMs());
         } else if (update instanceof MarkLogLost lost) {
             writer.writeEnum(UpdateType.MARK_LOG_LOST);
             writer.writeUnsigned(lost.generation());
@@ -233,7 +235,9 @@ public final class CommandCodec {
                         RankingCatalog.read(reader),
                         Labels.readLabels(reader),
                         RankingCatalog.readCountsIds(reader),
-                        reader.readUnsigned());
+                        reader.readUnsigned(),
+                        reader.getFormatVersion() < 6 || reader.readBoolean(),
+                        reader.getFormatVersion() < 6 ? Long.MAX_VALUE : reader.readLong());
             case MARK_LOG_LOST -> new MarkLogLost(siteId, reader.readInt("generation"));
             case CONFIRM_PROCESS ->
                 new ConfirmProcess(siteId, reader.readInt("generation"), reader.readLong(), reader.readUnsigned());

@@ -40,6 +40,9 @@ final class BackupPeer {
     final long clusterId;
     final int linkBytesPerSecond;
 
+    /** That of the latest offer. */
+    int versionEra;
+
     /** By ranking id. */
     private final Map<Integer, NavigableSet<Long>> timesMs = new HashMap<>();
 
@@ -59,6 +62,10 @@ final class BackupPeer {
     }
 
     void addOffer(Offer offer) {
+        if (offer.versionEra() < versionEra) {
+            timesMs.clear(); // The site has given up another history, with its answers.
+        }
+        versionEra = offer.versionEra();
         timesMs.put(offer.rankingId(), new TreeSet<>(offer.timesMs()));
     }
 

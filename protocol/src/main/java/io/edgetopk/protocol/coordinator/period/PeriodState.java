@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  */
 public record PeriodState(
         long clusterId,
+        int versionEra,
         int catalogVersion,
         boolean isCatalogKnown,
         ClockReading clock,
@@ -27,7 +28,7 @@ public record PeriodState(
         SortedMap<String, ClosingPeriod> closings,
         List<RegisteredSite> sites) {
     public static final PeriodState INITIAL =
-            new PeriodState(0, 0, false, ClockReading.UNKNOWN, PeriodLedger.EMPTY, new TreeMap<>(), List.of());
+            new PeriodState(0, 0, 0, false, ClockReading.UNKNOWN, PeriodLedger.EMPTY, new TreeMap<>(), List.of());
 
     public Optional<ClosingPeriod> findClosing(int rankingId) {
         return closings.values().stream()

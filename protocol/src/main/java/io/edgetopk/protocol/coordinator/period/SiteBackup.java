@@ -255,8 +255,11 @@ public final class SiteBackup {
         return peers.values().stream().filter(peer -> isMember(peer, rankingId)).toList();
     }
 
+    /** A site of a later era has its answers from another cluster with the same id, unless this one recovers that era. */
     private boolean isMember(BackupPeer peer, int rankingId) {
-        return peer.clusterId == state.clusterId() && peer.hasOffered(rankingId);
+        return peer.clusterId == state.clusterId()
+                && peer.versionEra <= state.versionEra() + 1
+                && peer.hasOffered(rankingId);
     }
 
     private static boolean hasAnswerOf(BackupPeer peer, ClosingPeriod closing) {

@@ -79,6 +79,7 @@ public record ImportedState(
         sites.forEach(site -> restoreSite(state, site));
         rankings.forEach((id, ranking) -> restoreRanking(state, state.rankings.get(id), ranking));
         catalog.sites().values().forEach(entry -> restoreMerge(state, entry));
+        state.rollbackCheck.handleImport();
         state.sites.hasChanges = true; // The first entry dates the retirements, and finishes the merges.
         return SnapshotCodec.startEncoding(state).toList();
     }
@@ -102,6 +103,9 @@ public record ImportedState(
         }
         site.retainedCountsIds = imported.retainedCountsIds();
         state.sites.add(site);
+        if (site.logId != 0) {
+            state.rollbackCheck.handleUntoldSite(site);
+        }
     }
 
     private static SiteLifecycle getLifecycle(Site site) {

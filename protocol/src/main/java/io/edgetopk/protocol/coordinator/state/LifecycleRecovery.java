@@ -6,20 +6,28 @@ import io.edgetopk.protocol.ranking.RegisteredMerge;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
-/** Repeats the resets, retirements, merges and revocations that a rebuilt or restored cluster has lost, from the catalogs that sites have saved. */
-record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites) {
+/** Gives each site of a rebuilt or restored cluster the state of its newest entry, from the catalogs that sites have saved. */
+record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites, RollbackCheck rollbackCheck) {
     /** Takes the entries of {@code saved} that are newer than the cluster's. */
     void adoptEntries(RankingCatalog saved) {
         RankingCatalog known = rankings.catalog;
-        List<SiteEntry> adopted = saved.sites().values().stream()
-                .filter(known::isOutdatedBy)
-                .map(entry -> entry.withRevocation(known.getRevokedBeforeMs(entry.siteId())))
-                .toList();
-        rankings.catalog = known.withSites(adopted);
-        new SiteRevocations(rankings, sites).adoptRevocations(saved);
-        adopted.forEach(this::restoreLogReplacement); // First, because another entry can name the released log.
+        List<SiteEntry> adopted = copyEntries(saved, entry -> entry.asSuccessorOf(known.getSite(entry.siteId())));
+        // Another entry can name the log that a reset has released, so the resets come first.
+        adopted.forEach(entry -> replaceOutdatedState(known.getSite(entry.siteId()), entry));
         adopted.forEach(this::restoreSite);
+    }
+
+    /** Copies the newer entries and revocations of {@code saved} to the catalog, and returns those entries after {@code converter}. */
+    List<SiteEntry> copyEntries(RankingCatalog saved, UnaryOperator<SiteEntry> converter) {
+        List<SiteEntry> adopted = saved.sites().values().stream()
+                .filter(rankings.catalog::isOutdatedBy)
+                .map(converter)
+                .toList();
+        rankings.catalog = rankings.catalog.withSites(adopted);
+        new SiteRevocations(rankings, sites).adoptRevocations(saved);
+        return adopted;
     }
 
     /**
@@ -36,50 +44,110 @@ record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites) {
         }
     }
 
-    /** Repeats a reset that has ended the site's log. Its reports stay only if the lost cluster kept them, because senders have repeated the rest. */
-    private void restoreLogReplacement(SiteEntry entry) {
+    /** Removes the retirement and the log that the site has by the entry {@code outdated}, as far as {@code entry} has ended them. */
+    private void replaceOutdatedState(SiteEntry outdated, SiteEntry entry) {
         SiteRecord site = sites.find(entry.siteId());
-        if (site == null || !site.hasJoined || site.isMerged() || site.logId == 0 || site.logId == entry.logId()) {
-            return;
-        } else if (entry.generation() <= site.generation || entry.lostBeforeMs() <= site.lostBeforeMs) {
+        if (site == null || site.isMerged()) {
             return;
         }
-        sites.continueGeneration(site, entry.generation());
-        if (rankings.catalog.sites().values().stream().anyMatch(holder -> holder.logId() == site.logId)) {
+        if (outdated.hasEnded()
+                && site.endedAtMs == outdated.endedAtMs()
+                && entry.endedAtMs() != outdated.endedAtMs()) {
+            sites.cancelRetirement(site);
+        }
+        boolean hasOtherLog = site.logId != 0 && entry.logId() != 0 && entry.logId() != site.logId;
+        boolean isBackup = site.hasJoined && !rollbackCheck.hasConnected(site.id);
+        if (site.hasJoined
+                && (entry.lostBeforeMs() > site.lostBeforeMs || (isBackup && hasOtherLog && !site.isUnbound()))) {
+            repeatReset(site, entry, isBackup);
+        }
+    }
+
+    /** The reports stay only if the lost cluster kept them, because senders have repeated the rest. */
+    private void repeatReset(SiteRecord site, SiteEntry entry, boolean isBackup) {
+        boolean keepsLog = site.logId == entry.logId() && (entry.isUnbound() || entry.hasEnded());
+        boolean hasHolder = site.logId != entry.logId()
+                && rankings.catalog.sites().values().stream().anyMatch(holder -> holder.logId() == site.logId);
+        if (site.logId != 0 && hasHolder) {
             sites.releaseLog(site);
-        } else {
+        } else if (site.logId != 0 && !keepsLog) {
             sites.discardReports(site);
+            // A log that has connected is older than the reset. Its id makes its next hello record that loss.
+            sites.setLogId(site, isBackup ? 0 : site.logId);
         }
         sites.applyEvent(site, Event.RESET);
     }
 
     private void restoreSite(SiteEntry entry) {
         boolean isOmitted = sites.find(entry.siteId()) == null;
-        SiteRecord site = isOmitted && !entry.hasEnded() ? null : sites.register(entry.siteId(), SiteLifecycle.UNBOUND);
+        // An entry of revision 0 only revokes the certificates of a site that has never connected.
+        SiteRecord site = isOmitted && entry.revision() == 0 && !entry.hasEnded()
+                ? null
+                : sites.register(entry.siteId(), SiteLifecycle.UNBOUND);
         if (site == null) {
             return;
         }
-        boolean wasReset = site.hasJoined && entry.generation() > site.generation;
+        boolean hasConnected = rollbackCheck.hasConnected(site.id);
+        boolean isResetSinceLoss = site.lostBeforeMs > entry.lostBeforeMs();
+        boolean isGenerationPublished = site.hasJoined
+                && entry.generation() > site.generation
+                && (hasConnected || !rollbackCheck.isRecovering());
         sites.continueGeneration(site, entry.generation());
         site.lostBeforeMs = Math.max(site.lostBeforeMs, entry.lostBeforeMs());
+        if (!isResetSinceLoss) {
+            site.forked = entry.isForked() || (site.forked && !site.isFromBackup);
+        }
         RegisteredMerge merge = entry.merge();
         if (merge != null) {
-            boolean takesLog = site.logId == 0 && sites.findByLog(entry.logId()) == null;
-            SiteRecord holder = takesLog ? site : sites.findOrAddHolder(entry.logId());
-            if (holder != null) {
-                restoreMerge(holder, entry, merge);
-            }
-        } else if (wasReset && !site.isMerged()) {
+            restoreMerge(site, entry, merge);
+        } else if (isGenerationPublished && !site.isMerged()) {
             sites.startGeneration(site); // An earlier cluster has published other watermarks under this one.
-            sites.applyEvent(site, Event.RESET);
         }
-        boolean isSilent = site.hasJoined && !site.isAwaited() && !site.reachable;
-        if (!site.isMerged() && (isOmitted || (entry.isRetired() && isSilent))) {
+        if (site.isMerged()) {
+            return;
+        }
+        boolean isSilent = hasConnected
+                ? !site.isAwaited() && !site.reachable
+                : site.hasJoined || (site.isUnbound() && !isResetSinceLoss);
+        if (entry.hasEnded() && (isOmitted || (entry.isRetired() && isSilent))) {
             restoreRetirement(site, entry);
+        } else if (!entry.hasEnded() && rollbackCheck.isRecovering() && !hasConnected && !isResetSinceLoss) {
+            awaitSavedLog(site, entry);
+        } else if (!entry.hasEnded()
+                && site.lifecycle == SiteLifecycle.UNBOUND
+                && !site.hasJoined
+                && !isResetSinceLoss) {
+            restoreOmittedSite(site, entry);
         }
     }
 
-    private void restoreMerge(SiteRecord site, SiteEntry entry, RegisteredMerge merge) {
+    /** Makes a restored cluster wait for a site that has joined, returned or taken another log since the backup. */
+    private void awaitSavedLog(SiteRecord site, SiteEntry entry) {
+        SiteRecord holder = sites.findByLog(entry.logId());
+        boolean mayTakeLog = holder == null ? site.logId == 0 : holder.equals(site);
+        if (site.lifecycle == SiteLifecycle.UNBOUND && !entry.isUnbound() && entry.logId() != 0 && mayTakeLog) {
+            site.hasJoined = true;
+            sites.setLogId(site, entry.logId());
+            sites.applyEvent(site, Event.OPEN_LOG);
+        }
+        sites.applyEvent(site, Event.ROLL_BACK);
+    }
+
+    /** To leave a site off the roster retires it. A revoked one only waits for a certificate, so periods wait for it too. */
+    private void restoreOmittedSite(SiteRecord site, SiteEntry entry) {
+        sites.startGeneration(site); // The rebuild has lost what the site had reported.
+        if (entry.revokedBeforeMs() == SiteEntry.NOT_REVOKED) {
+            sites.applyEvent(site, Event.RETIRE);
+        }
+    }
+
+    /** The merge belongs to the site that has the entry's log, which need not be {@code named}. */
+    void restoreMerge(SiteRecord named, SiteEntry entry, RegisteredMerge merge) {
+        boolean takesLog = named.logId == 0 && sites.findByLog(entry.logId()) == null;
+        SiteRecord site = takesLog ? named : sites.findOrAddHolder(entry.logId());
+        if (site == null) {
+            return;
+        }
         site.hasJoined &= !site.isAwaited(); // Its receiver has yet to restore its watermark.
         restoreEnd(site, entry);
         sites.setMerge(site, merge);
@@ -88,7 +156,7 @@ record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites) {
         }
     }
 
-    private void restoreRetirement(SiteRecord site, SiteEntry entry) {
+    void restoreRetirement(SiteRecord site, SiteEntry entry) {
         if (!site.hasJoined) {
             sites.startGeneration(site); // The rebuild has lost what the site had reported.
         }
@@ -101,7 +169,8 @@ record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites) {
 
     private void restoreEnd(SiteRecord site, SiteEntry entry) {
         site.endedAtMs = Math.min(site.endedAtMs, entry.endedAtMs());
-        if (site.hasUnknownLabels()) {
+        // Other labels than the entry's are those of a backup.
+        if (site.hasUnknownLabels() || (site.isFromBackup && !rollbackCheck.hasConnected(site.id))) {
             sites.setStatus(site, site.status.withLabels(entry.labels()));
         }
     }

@@ -80,6 +80,7 @@ public final class MergeRegistry {
                     named != null ? named : sites.findOrAddHolder(source.log().logId()));
             site.hasJoined |= !site.isMerged(); // No receiver has an earlier watermark of it to restore.
             sites.setMerge(site, createMerge(receiver, source.log()));
+            site.mergeSource = source;
             for (SiteRecord nested : listStrayNestedSites(source)) {
                 sites.setMerge(nested, createMerge(site, getMerge(nested).log()));
             }

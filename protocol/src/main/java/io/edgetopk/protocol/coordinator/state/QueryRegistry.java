@@ -209,8 +209,10 @@ public final class QueryRegistry {
                 .sum();
         for (Iterator<Map.Entry<String, Ended>> oldest = ended.entrySet().iterator(); oldest.hasNext(); ) {
             Map.Entry<String, Ended> query = oldest.next();
-            boolean isDue =
-                    byteCount > MAX_RESULT_BYTES || nowMs - query.getValue().endedAtMs() > RESULT_LIFETIME_MS;
+            // No query starts during a recovery, and a lost entry may have purged the results of the backup.
+            boolean isDue = state.rollbackCheck.isRecovering()
+                    || byteCount > MAX_RESULT_BYTES
+                    || nowMs - query.getValue().endedAtMs() > RESULT_LIFETIME_MS;
             if (!isDue || getCatalog().findEntry(query.getKey()).isPresent()) {
                 return;
             }

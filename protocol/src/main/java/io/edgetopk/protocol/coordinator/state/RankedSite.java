@@ -86,9 +86,9 @@ public final class RankedSite {
         return site.isRetired() || !isSelected();
     }
 
-    /** Returns true if the site reports on this ranking now. In a rebuilt cluster its watermark is unknown until it has. */
+    /** Returns true if the site reports on this ranking now. In a rebuilt or restored cluster its watermark is unknown until it has. */
     public boolean isReachable() {
-        boolean isAwaited = site.isAwaited() && sequence == 0;
+        boolean isAwaited = (site.isAwaited() || site.isFromBackup) && sequence == 0;
         return site.reachable && isSelected() && !isAwaited;
     }
 

@@ -182,6 +182,13 @@ public final class RankingRegistry {
         states = updated;
     }
 
+    /** Takes the rankings of a site's catalog, if that is newer. */
+    void adoptNewerCatalog(RankingCatalog saved, Collection<SiteRecord> sites) {
+        if (saved.isNewerThan(catalog)) {
+            setCatalog(saved.withSites(catalog.sites().values()), sites);
+        }
+    }
+
     /** Returns why the command is refused, or null. */
     @Nullable
     String putRanking(

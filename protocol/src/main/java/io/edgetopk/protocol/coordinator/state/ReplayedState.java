@@ -49,6 +49,7 @@ public final class ReplayedState {
     public List<byte[]> encodeSnapshot() {
         state.rankings.maxDeletedVersion = maxVersion;
         state.rollbackCheck.handleImport();
+        state.sites.hasChanges = true; // The first entry adds the logs of the running sites to the catalog.
         return SnapshotCodec.startEncoding(state).toList();
     }
 }

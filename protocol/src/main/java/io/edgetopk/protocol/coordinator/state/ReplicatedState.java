@@ -75,9 +75,9 @@ public final class ReplicatedState {
     public final RankingRegistry rankings = new RankingRegistry();
     public final SiteRegistry sites = new SiteRegistry(rankings);
     public final MergeRegistry merges = new MergeRegistry(rankings, sites);
-    private final LifecycleRecovery recovery = new LifecycleRecovery(rankings, sites);
-
     public final RollbackCheck rollbackCheck = new RollbackCheck(rankings, sites);
+    private final LifecycleRecovery recovery = new LifecycleRecovery(rankings, sites, rollbackCheck);
+
     public final Revisions revisions = new Revisions(this);
     public final QueryRegistry queries = new QueryRegistry(this);
     public final TokenRegistry tokens = new TokenRegistry();
@@ -137,7 +137,7 @@ public final class ReplicatedState {
                 scheduledIds = batch.scheduledRankingIds();
             }
         } else if (command instanceof Barrier barrier) {
-            rollbackCheck.handleBarrier(barrier.cause());
+            applyBarrier(barrier);
         } else {
             List<RankingState> previousRankings = List.copyOf(rankings.getAll());
             error = applyOperatorCommand(command, stamp);
@@ -178,6 +178,28 @@ public final class ReplicatedState {
         return new Result(error, rejectedSites, outdatedSites);
     }
 
+    /**
+     * Returns true if another cluster has made {@code site} drop counts that this one has a certificate for, by deleting a
+     * ranking or closing a period. The other arguments are from its hello.
+     */
+    public boolean hasDroppedCounts(SiteRecord site, int savedEra, RankingCatalog saved) {
+        if (site.isUnbound() || !rollbackCheck.isAhead(savedEra, saved)) {
+            return false;
+        }
+        Map<Integer, Window.Closing> savedClosings = saved.collectClosings();
+        return rankings.catalog.listRankings().stream().anyMatch(entry -> {
+            RankedSite ranked = rankings.get(entry.id()).findSite(site.id);
+            Window.Closing savedClosing = savedClosings.get(entry.id());
+            boolean hasClosedPeriod = rankings.catalog
+                    .findClosing(entry.name())
+                    .filter(closing -> savedClosing != null && savedClosing.startMs() > closing.startMs())
+                    .isPresent();
+            return ranked != null
+                    && (ranked.sequence > 0 || ranked.certificate.watermark() > 0)
+                    && (!saved.containsId(entry.id()) || hasClosedPeriod);
+        });
+    }
+
     /** Throws {@link IllegalStateException} if a value that is kept incrementally lacks a change. It reads every site of every ranking. */
     public void checkInvariants() {
         sites.checkInvariants();
@@ -188,7 +210,7 @@ public final class ReplicatedState {
     private void reconcileSites() {
         recovery.restoreRetirements();
         merges.reconcile();
-        sites.finishChanges(getLatestTimeMs());
+        sites.finishChanges(getLatestTimeMs(), entryFormatVersion);
     }
 
     /** Returns the time of a retirement or a reset in this entry. One that is too early would hide missing events from an answer. */
@@ -303,6 +325,15 @@ public final class ReplicatedState {
         }
     }
 
+    private void applyBarrier(Barrier barrier) {
+        boolean isRollback = rollbackCheck.handleBarrier(barrier.cause());
+        if (isRollback && entryFormatVersion < 6) {
+            rollbackCheck.rollBackInFormat5(0);
+        } else if (isRollback) {
+            rollbackCheck.rollBack();
+        }
+    }
+
     private void applyBatch(Batch batch, ReportApplier reports) {
         batchNumber = batch.number();
         for (RankingState ranking : rankings.getAll()) {
@@ -336,6 +367,7 @@ public final class ReplicatedState {
             sites.applyEvent(site, SiteLifecycle.Event.LOSE_LOG);
         } else if (site != null && update instanceof MarkForked forked && forked.generation() == site.generation) {
             site.forked = true;
+            sites.hasChanges = true;
         } else if (site != null
                 && update instanceof ConfirmProcess process
                 && site.acceptsSession(process.generation())) {
@@ -347,18 +379,26 @@ public final class ReplicatedState {
 
     private void applyOpen(Open open) {
         boolean isOtherCluster = open.clusterId() != 0 && open.clusterId() != clusterId;
-        if (clusterId == 0 || isOtherCluster || sites.isLogOfOtherSite(open.siteId(), open.logId())) {
+        boolean isRevoked = open.issuedAtMs() < rankings.catalog.getRevokedBeforeMs(open.siteId());
+        if (clusterId == 0 || isOtherCluster || isRevoked || sites.isLogOfOtherSite(open.siteId(), open.logId())) {
+            return;
+        } else if (entryFormatVersion < 6) {
+            new Format5Recovery(rankings, sites, rollbackCheck, recovery).applyOpen(open);
             return;
         }
-        rollbackCheck.compareHello(open);
         SiteRecord known = sites.find(open.siteId());
-        // A site that has had a session with this cluster returns the era that the cluster gave it.
-        if (known == null || !known.hasJoined || open.versionEra() > sites.versionEra + 1) {
-            sites.raiseVersionEra(open.versionEra());
+        boolean isRecoverySource = rollbackCheck.compareHello(open);
+        if (isRecoverySource) {
+            recovery.adoptEntries(open.catalog());
+        } else if (rollbackCheck.isHeld(open.siteId())) {
+            return;
+        } else if (known != null && hasDroppedCounts(known, open.versionEra(), open.catalog())) {
+            sites.applyEvent(known, SiteLifecycle.Event.LOSE_LOG);
+            return;
         }
-        recovery.adoptEntries(open.catalog());
-        boolean isRefused =
-                sites.findMerge(open.logId()) != null || sites.isLogOfOtherSite(open.siteId(), open.logId());
+        boolean isRefused = sites.findMerge(open.logId()) != null
+                || sites.isLogOfOtherSite(open.siteId(), open.logId())
+                || open.issuedAtMs() < rankings.catalog.getRevokedBeforeMs(open.siteId());
         SiteRecord site = isRefused ? null : sites.open(open);
         if (site == null) {
             return;
@@ -368,13 +408,14 @@ public final class ReplicatedState {
                     .filter(entry -> entry.definition().window().isAllTime()
                             && rankings.get(entry.id()).isGlobal())
                     .forEach(entry -> rankings.get(entry.id()).getSite(site.id).sealedAtMs = monotonicMs);
+        } else if (known == null) {
+            sites.startGeneration(site); // No one has awaited it, and a lost log may have published its watermark.
         }
-        if (open.catalog().isNewerThan(rankings.catalog)) {
-            rankings.setCatalog(
-                    open.catalog().withSites(rankings.catalog.sites().values()), sites.getAll());
+        if (isRecoverySource) {
+            rankings.adoptNewerCatalog(open.catalog(), sites.getAll());
         }
+        rollbackCheck.handleSession(site, open);
         sites.finishRejoin(site);
-        rollbackCheck.handleSession(site);
     }
 
     /** Returns why the command was refused, or null. */
@@ -398,7 +439,11 @@ public final class ReplicatedState {
         if (site == null) {
             return "site " + siteId + " is not registered";
         }
-        return command instanceof Reset reset ? sites.reset(site, reset.discardsReports()) : sites.retire(site);
+        if (command instanceof Reset reset) {
+            return sites.reset(site, reset.discardsReports());
+        }
+        rollbackCheck.handleRetirement(site);
+        return sites.retire(site);
     }
 
     private @Nullable String applyCatalogChange(Command command, Stamp stamp) {

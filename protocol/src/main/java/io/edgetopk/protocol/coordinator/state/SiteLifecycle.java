@@ -42,6 +42,8 @@ public enum SiteLifecycle {
         LOSE_MERGE,
         /** An operator retires a merged site whose receiver is retired. */
         ABANDON_MERGE,
+        /** A lost entry has ended the retirement. */
+        RESTORE_RETURN,
         /** The cluster has lost entries, and with them what the site had reported last. */
         ROLL_BACK
     }
@@ -72,6 +74,7 @@ public enum SiteLifecycle {
             case FINISH_MERGE -> isMerged() ? MERGED : null;
             case LOSE_MERGE -> isMerged() ? MERGING : null;
             case ABANDON_MERGE -> isMerged() ? RETIRED_MERGING : null;
+            case RESTORE_RETURN -> this == RETIRED ? ACTIVE : this == RETIRED_UNBOUND ? UNBOUND : this;
             case ROLL_BACK ->
                 switch (this) {
                     case ACTIVE -> REJOINING;

@@ -3,6 +3,7 @@ package io.edgetopk.protocol.coordinator.state;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.RegisteredSite;
 import io.edgetopk.protocol.message.Message.SiteStatus;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
 import io.edgetopk.protocol.ranking.SiteEntry;
 import java.util.Map;
@@ -26,6 +27,10 @@ public final class SiteRecord {
     @Nullable
     RegisteredMerge merge;
 
+    /** The directory of {@link #merge}, unless a rebuild or an earlier release has registered that. */
+    @Nullable
+    MergeSource mergeSource;
+
     /** The wall time of the site's retirement or merge, whichever was first. */
     long endedAtMs = SiteEntry.NOT_ENDED;
 
@@ -40,6 +45,9 @@ public final class SiteRecord {
 
     long certifiedWatermark;
     boolean reachable;
+
+    /** True from a rollback until no site is awaited. Its certificates and {@link #reachable} may be those of a backup. */
+    boolean isFromBackup;
 
     /** True if a second process of this site has acknowledged events that the counted log lacks. */
     boolean forked;
@@ -95,6 +103,13 @@ public final class SiteRecord {
         return merge;
     }
 
+    /** Returns true if the site is merged, and that directory lacks the events up to {@code watermark} of {@code incarnationId}. */
+    public boolean isMergedWithout(long incarnationId, long watermark) {
+        return merge != null
+                && (watermark > merge.log().watermark()
+                        || (mergeSource != null && !mergeSource.mayContainHistory(incarnationId, watermark)));
+    }
+
     /** Returns true if the site may continue a session of {@code sessionGeneration}. */
     public boolean acceptsSession(int sessionGeneration) {
         return lifecycle.acceptsReports() && sessionGeneration == generation;
@@ -135,8 +150,9 @@ public final class SiteRecord {
     }
 
     /** Omits what a site that can report tells a rebuilt cluster by itself, and a retirement that a receiver's reports repeat. */
-    SiteEntry toEntry(int revision, long revokedBeforeMs) {
+    SiteEntry toEntry(int revision, long revokedBeforeMs, int formatVersion) {
         boolean hasEnded = endedAtMs != SiteEntry.NOT_ENDED;
+        long savedLogId = hasEnded || formatVersion >= 6 ? logId : 0;
         return new SiteEntry(
                 revision,
                 id,
@@ -144,7 +160,9 @@ public final class SiteRecord {
                 lostBeforeMs,
                 endedAtMs,
                 isRetired() && lifecycle != SiteLifecycle.MERGED,
-                hasEnded ? logId : 0,
+                formatVersion >= 6 && forked,
+                formatVersion >= 6 ? isUnbound() : savedLogId == 0,
+                savedLogId,
                 merge != null ? merge.log().watermark() : hasEnded ? certifiedWatermark : 0,
                 hasEnded ? status.labels() : null,
                 merge,

@@ -254,6 +254,11 @@ public final class SiteRegistry {
         }
     }
 
+    void setFromBackup(boolean isFromBackup) {
+        getAll().forEach(site -> site.isFromBackup = isFromBackup);
+        recordChange();
+    }
+
     /** Makes every site that has a log and has not ended report again, as in a rebuild. Its certificates stay, in case it is retired instead. */
     void awaitAllSites() {
         getAll().forEach(site -> applyEvent(site, Event.ROLL_BACK));
@@ -277,6 +282,16 @@ public final class SiteRegistry {
             }
         }
         return null;
+    }
+
+    /** Takes back a retirement that a lost entry has ended, so that any later one gets its own date. */
+    void cancelRetirement(SiteRecord site) {
+        site.endedAtMs = SiteEntry.NOT_ENDED;
+        for (RankingState ranking : rankings.getAll()) {
+            Optional.ofNullable(ranking.findSite(site.id))
+                    .ifPresent(ranked -> ranked.retiredAtMs = RankedSite.NOT_RETIRED);
+        }
+        applyEvent(site, Event.RESTORE_RETURN);
     }
 
     /** Returns why the command is refused, or null. No listed site would cover the events that a receiver counts. */
@@ -371,7 +386,7 @@ public final class SiteRegistry {
         recordChange();
     }
 
-    /** The generations that were derived from a lower era follow it. */
+    /** In a rebuild, the generations that were derived from a lower era follow it. */
     void raiseVersionEra(int era) {
         for (SiteRecord site : era > versionEra ? getAll() : List.<SiteRecord>of()) {
             if (site.generation >= VersionEra.getMinGeneration(versionEra)) {
@@ -390,7 +405,7 @@ public final class SiteRegistry {
     }
 
     /** Dates the ends and the losses, checks every record, and updates the catalog's entries. */
-    void finishChanges(long nowMs) {
+    void finishChanges(long nowMs, int formatVersion) {
         // A new revision would hide an entry that an unconnected site has saved.
         boolean hasSavedEntries = versionEra > 0 && listUnconnected().isEmpty();
         List<SiteEntry> changed = new ArrayList<>();
@@ -405,11 +420,15 @@ public final class SiteRegistry {
             SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();
             long revokedBeforeMs = rankings.catalog.getRevokedBeforeMs(site.id);
-            SiteEntry entry = site.toEntry(revision, revokedBeforeMs);
-            boolean isChanged = saved == null ? entry.hasEnded() || entry.generation() > 1 : !entry.equals(saved);
+            SiteEntry entry = site.toEntry(revision, revokedBeforeMs, formatVersion);
+            boolean isChanged = saved == null
+                    ? entry.hasEnded() || entry.generation() > 1 || entry.isForked()
+                    : !entry.equals(saved);
             if (isChanged && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
                 changed.add(site.toEntry(
-                        Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)), revokedBeforeMs));
+                        Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)),
+                        revokedBeforeMs,
+                        formatVersion));
             }
         }
         rankings.catalog = rankings.catalog.withSites(changed);

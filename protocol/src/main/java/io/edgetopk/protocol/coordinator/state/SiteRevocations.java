@@ -38,9 +38,6 @@ record SiteRevocations(RankingRegistry rankings, SiteRegistry sites) {
     }
 
     private SiteEntry createEntry(String siteId, long revokedBeforeMs) {
-        return rankings.catalog
-                .sites()
-                .getOrDefault(siteId, SiteEntry.createEmpty(siteId))
-                .withRevocation(revokedBeforeMs);
+        return rankings.catalog.getSite(siteId).withRevocation(revokedBeforeMs);
     }
 }

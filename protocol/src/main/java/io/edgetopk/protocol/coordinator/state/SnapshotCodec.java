@@ -9,6 +9,7 @@ import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.PeriodLedger;
 import io.edgetopk.protocol.message.MessageCodec;
 import io.edgetopk.protocol.message.ReportCodec;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
 import java.util.ArrayList;
@@ -133,6 +134,8 @@ public final class SnapshotCodec {
         writer.writeBoolean(site.forked);
         ReportCodec.writeStatus(writer, site.status);
         RankingCatalog.writeCountsIds(writer, site.retainedCountsIds);
+        writer.writeBoolean(site.isFromBackup);
+        writer.writeNullable(site.mergeSource, source -> source.write(writer));
     }
 
     private static SiteRecord readSite(BitReader reader) {
@@ -151,6 +154,10 @@ public final class SnapshotCodec {
         site.forked = reader.readBoolean();
         site.status = ReportCodec.readStatus(reader);
         site.retainedCountsIds = RankingCatalog.readCountsIds(reader);
+        if (reader.getFormatVersion() >= 6) {
+            site.isFromBackup = reader.readBoolean();
+            site.mergeSource = reader.readBoolean() ? MergeSource.read(reader) : null;
+        }
         return site;
     }
 

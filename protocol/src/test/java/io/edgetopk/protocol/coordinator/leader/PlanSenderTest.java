@@ -33,9 +33,10 @@ final class PlanSenderTest {
                 RankingCatalog.INITIAL,
                 Labels.NONE,
                 Set.of(),
-                0);
+                0,
+                true);
         KeyNames names = new KeyNames(UnaryOperator.identity());
-        var sender = new PlanSender(new SiteLink(1, "s1", hello), 1, () -> names);
+        var sender = new PlanSender(new SiteLink(1, "s1", 0, hello), 1, () -> names);
         sender.addPlan(
                 0, 0, /* isInternal= */ false, new Payload(new byte[LinkScheduler.MAX_FRAME_BYTES + 1], List.of()));
         Output output = Output.create();

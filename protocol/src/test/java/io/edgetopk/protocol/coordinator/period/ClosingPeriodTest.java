@@ -172,7 +172,8 @@ class ClosingPeriodTest {
         List<RegisteredSite> sites = Stream.of("retired", "s1", "s2")
                 .map(id -> new RegisteredSite(id, id.equals("retired") ? RETIRED : ACTIVE, false, false, 0, Map.of()))
                 .toList();
-        return new PeriodState(1, 1, isCatalogKnown, ClockReading.UNKNOWN, PeriodLedger.EMPTY, new TreeMap<>(), sites);
+        return new PeriodState(
+                1, 0, 1, isCatalogKnown, ClockReading.UNKNOWN, PeriodLedger.EMPTY, new TreeMap<>(), sites);
     }
 
     private PeriodProof findProof() {

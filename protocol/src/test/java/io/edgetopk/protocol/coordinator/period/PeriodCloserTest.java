@@ -112,6 +112,19 @@ class PeriodCloserTest {
     }
 
     @Test
+    void copyFromAnotherClusterWithTheSameIdDoesNotDecideAPeriod() {
+        byte[] foreign = cluster.createBytes(-1);
+        cluster.sites.get(0).answers.put(FINAL_TIME_MS, foreign);
+        cluster.sites.get(0).versionEra = 2;
+        cluster.connectSite(0);
+        cluster.timeMs = GRACE_END_MS;
+
+        cluster.runForSeconds(30);
+
+        assertThat(cluster.findDecision().orElseThrow().bytes()).isNotEqualTo(foreign);
+    }
+
+    @Test
     void firstDecisionWinsOverALaterLeadersProof() {
         makePeriodDue();
         cluster.commitsProposals = false;

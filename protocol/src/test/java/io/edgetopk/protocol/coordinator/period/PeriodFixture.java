@@ -58,6 +58,7 @@ final class PeriodFixture implements PeriodCloser.Replica, AnswerArchive {
         final NavigableMap<Long, byte[]> answers = new TreeMap<>();
         final Queue<byte[]> frames = new ArrayDeque<>();
         long clusterId = CLUSTER_ID;
+        int versionEra = 1;
         Map<String, String> labels = Map.of();
         Answer.SiteState state = ACTIVE;
         boolean isConnected = true;
@@ -167,7 +168,7 @@ final class PeriodFixture implements PeriodCloser.Replica, AnswerArchive {
                 .toList();
         var clock =
                 new ClockReading(new Stamp(1, nowMs, timeMs), OptionalLong.of(timeMs), hasClockStepped ? 0 : timeMs);
-        return new PeriodState(CLUSTER_ID, catalog.version(), isCatalogKnown, clock, ledger, closings, registered);
+        return new PeriodState(CLUSTER_ID, 0, catalog.version(), isCatalogKnown, clock, ledger, closings, registered);
     }
 
     Optional<AnswerPart> findDecision() {
@@ -202,7 +203,11 @@ final class PeriodFixture implements PeriodCloser.Replica, AnswerArchive {
                 .forEach(rankingId -> sendMessage(
                         index,
                         new BackupMessage.Offer(
-                                site.clusterId, linkBytesPerSecond, rankingId, new TreeSet<>(site.answers.keySet()))));
+                                site.clusterId,
+                                site.versionEra,
+                                linkBytesPerSecond,
+                                rankingId,
+                                new TreeSet<>(site.answers.keySet()))));
     }
 
     void disconnectSite(int index) {

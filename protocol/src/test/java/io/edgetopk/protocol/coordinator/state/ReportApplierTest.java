@@ -38,7 +38,8 @@ class ReportApplierTest {
 
         Sender(String siteId, long logId) {
             this.siteId = siteId;
-            applyBatch(new Command.Open(siteId, 0, 0, logId, 0, RankingCatalog.INITIAL, new TreeMap<>(), Set.of(), 0));
+            applyBatch(new Command.Open(
+                    siteId, 0, 0, logId, 0, RankingCatalog.INITIAL, new TreeMap<>(), Set.of(), 0, false, 0));
         }
 
         Command.Certify createReport(Coverage.MergedLog... mergedLogs) {
