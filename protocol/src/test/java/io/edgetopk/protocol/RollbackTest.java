@@ -313,6 +313,18 @@ final class RollbackTest {
         assertThat(cluster.coordinator.getQueries().findStatus("q")).isEmpty();
     }
 
+    @Test
+    void backupOfAStoppedGroupIsExposedHoweverSoonItIsRestored() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        restoreBackup(backup, cluster.sites);
+        absent.add("a", 5);
+        cluster.runFor(2000);
+
+        restoreBackup(backup, majority);
+
+        assertThat(getStatus().answer()).isNull();
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {

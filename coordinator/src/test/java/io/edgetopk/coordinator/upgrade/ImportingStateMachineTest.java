@@ -1,5 +1,6 @@
 package io.edgetopk.coordinator.upgrade;
 
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -65,6 +66,18 @@ class ImportingStateMachineTest {
             assertThat(replica.protocol.getSites()).hasSameSizeAs(SITE_IDS);
             assertThat(replica.protocol.createSnapshot()).isEqualTo(second.protocol.createSnapshot());
         }
+    }
+
+    @Test
+    void rollbackThatAReplicaReportsDuringTheImportTakesEffectAfterIt() {
+        byte[] barrier = Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK);
+        log.add(new Entry(1, createInitializationOfFormat5(CLUSTER_ID)));
+        log.add(new Entry(2, barrier));
+        var leader = new Replica();
+
+        leader.lead(2, Integer.MAX_VALUE);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(leader.liveCommands).containsExactly(barrier));
     }
 
     @Test
@@ -180,7 +193,8 @@ class ImportingStateMachineTest {
     private final class Replica implements ReplicatedStateMachine {
         final CoordinatorProtocol protocol = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
         final ImportingStateMachine machine = new ImportingStateMachine(this, this::appendCommand);
-        volatile boolean wasLeader;
+        final List<byte[]> liveCommands = new CopyOnWriteArrayList<>();
+ volatile boolean wasLeader;
         volatile boolean hasLostLeadership;
         private long leaderTerm;
         private int remainingAppendCount;
@@ -213,7 +227,8 @@ class ImportingStateMachineTest {
 
         @Override
         public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
-            protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, 0);
+            liveCommands.add(command);
+ protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, 0);
             return protocol.getLastCommandError();
         }
 
@@ -229,7 +244,7 @@ class ImportingStateMachineTest {
 
         @Override
         public byte[] createBarrierCommand(RecoveryState recoveryState) {
-            return Commands.createBarrier();
+            return recoveryState == RecoveryState.ROLLED_BACK ? Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK) : Commands.createBarrier();
         }
 
         @Override

@@ -119,7 +119,9 @@ public final class ReplicatedState {
                         .flatMap(ranking -> ranking.sites.values().stream())
                         .map(site -> site.certificate.coverage())
                         .anyMatch(coverage -> coverage.windowStartMs() < coverage.windowEndMs());
-        return Math.min(rankings.getNextExpiryMs(), hasUnreportedEvents ? monotonicMs + MIN_STEP_MS : Long.MAX_VALUE);
+        return Math.min(
+                Math.min(rankings.getNextExpiryMs(), rollbackCheck.getNextExpiryMs(monotonicMs)),
+                hasUnreportedEvents ? monotonicMs + MIN_STEP_MS : Long.MAX_VALUE);
     }
 
     public Result apply(Stamp stamp, Command command, ParallelRunner runner) {
@@ -172,7 +174,7 @@ public final class ReplicatedState {
         recordRetirements();
         rankings.getAll()
                 .forEach(ranking -> ranking.lateAdoptions.update(ranking, () -> clock.getLatestTimeMs(sites.getAll())));
-        rollbackCheck.releaseAnswersIfDue();
+        rollbackCheck.releaseAnswersIfDue(elapsedMs);
         publishRankings(mayDefer, scheduledIds, stamp.epochMs(), runner);
         queries.update(elapsedMs, stamp.epochMs());
         return new Result(error, rejectedSites, outdatedSites);

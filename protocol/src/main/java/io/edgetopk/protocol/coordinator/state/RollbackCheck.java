@@ -41,6 +41,9 @@ public final class RollbackCheck {
     /** The site is a voter, and has not connected since the rollback. */
     private static final long UNTOLD = -1;
 
+    /** Running sites reconnect within this time. Until one has, an upgrade looks like the restore of a backup from before it. */
+    private static final long IMPORT_WAIT_MS = 10_000;
+
     private final RankingRegistry rankings;
     private final SiteRegistry sites;
 
@@ -59,7 +62,13 @@ public final class RollbackCheck {
     /** The sites that have connected with a process that no leader had confirmed. Their disks may be backups too. */
     private final Set<String> restartedIds = new TreeSet<>();
 
-    private boolean isWithholding;
+    /** For how much longer the answers wait for {@link #importedIds}. */
+    private long importWaitMs;
+
+    /** The first version after the last start of the whole group, or 0. */
+ private long firstVersionAfterStart;
+
+ private boolean isWithholding;
     private boolean hasRolledBackInTerm;
 
     /** True from a rollback until no site is awaited. */
@@ -85,7 +94,7 @@ public final class RollbackCheck {
                 + String.join(
                         ", ",
                         Stream.concat(
-                                        listUpgradedVoters().stream()
+                                        listAwaitedVoters().stream()
                                                 .map(site -> site.id)
                                                 .filter(unreportedIds::contains),
                                         heldIds.stream())
@@ -105,7 +114,12 @@ public final class RollbackCheck {
         return hasConnected(siteId) ? maxToldVersions.getOrDefault(siteId, COMPARED) : COMPARED;
     }
 
-    /** Returns true once the site may be told a version, which can then no longer be taken for a lost one. */
+    /** Returns a version that every site should know, because it exposes any backup that was taken while the group was stopped. */
+ public long getFirstVersionAfterStart() {
+ return firstVersionAfterStart;
+ }
+
+ /** Returns true once the site may be told a version, which can then no longer be taken for a lost one. */
     public boolean isCompared(String siteId) {
         return maxToldVersions.getOrDefault(siteId, UNTOLD) == COMPARED;
     }
@@ -144,7 +158,9 @@ public final class RollbackCheck {
 
     /** Returns true if the barrier proves a rollback, which the caller must start. */
     boolean handleBarrier(Barrier.Cause cause) {
-        isWithholding |= cause == Barrier.Cause.GROUP_START || cause == Barrier.Cause.ROLLBACK;
+        if (cause == Barrier.Cause.GROUP_START || cause == Barrier.Cause.ROLLBACK) {
+ handleGroupStart();
+}
         return cause == Barrier.Cause.ROLLBACK && !hasRolledBackInTerm && !maxToldVersions.isEmpty();
     }
 
@@ -205,9 +221,17 @@ public final class RollbackCheck {
         maxToldVersions.put(site.id, COMPARED);
     }
 
-    /** A site of an earlier release cannot report, so answers do not wait for it. Its first hello is still compared. */
+    /** A site of an earlier release cannot report, so answers wait for it only briefly. Its first hello is still compared. */
     void handleImport() {
         importedIds.addAll(maxToldVersions.keySet());
+        unreportedIds.addAll(importedIds);
+        importWaitMs = IMPORT_WAIT_MS;
+ handleGroupStart();
+    }
+
+    /** Returns when the answers may be released by time alone. */
+    long getNextExpiryMs(long monotonicMs) {
+        return isWithholding && importWaitMs > 0 ? monotonicMs + importWaitMs : Long.MAX_VALUE;
     }
 
     /** Starts a recovery as release 0.5 did. See {@link Format5Recovery}. */
@@ -229,9 +253,10 @@ public final class RollbackCheck {
     }
 
     /** Call it after each entry. A site that the previous leader reached may be running, so it gets its timeout to report. */
-    void releaseAnswersIfDue() {
+    void releaseAnswersIfDue(long elapsedMs) {
+        importWaitMs = Math.max(0, importWaitMs - elapsedMs);
         if (isWithholding) {
-            List<SiteRecord> voters = listUpgradedVoters();
+            List<SiteRecord> voters = listAwaitedVoters();
             List<SiteRecord> unreported = voters.stream()
                     .filter(site -> unreportedIds.contains(site.id))
                     .toList();
@@ -280,6 +305,8 @@ public final class RollbackCheck {
         });
         writer.writeList(heldIds, writer::writeString);
         writer.writeList(restartedIds, writer::writeString);
+        writer.writeUnsigned(importWaitMs);
+ writer.writeUnsigned(firstVersionAfterStart);
     }
 
     void read(BitReader reader) {
@@ -299,10 +326,17 @@ public final class RollbackCheck {
         if (reader.getFormatVersion() >= 6) {
             heldIds.addAll(reader.readList(reader::readString));
             restartedIds.addAll(reader.readList(reader::readString));
+            importWaitMs = reader.readUnsigned();
+ firstVersionAfterStart = reader.readUnsigned();
         }
     }
 
-    /** Returns true if the cluster has lost entries, and has yet to learn what this site has saved of them. */
+    private void handleGroupStart() {
+ isWithholding = true;
+ firstVersionAfterStart = maxToldVersions.isEmpty() ? 0 : getMaxVersion() + 1;
+ }
+
+ /** Returns true if the cluster has lost entries, and has yet to learn what this site has saved of them. */
     private boolean isRecoverySource(Open open) {
         SiteRecord site = sites.find(open.siteId());
         if (site != null && site.isAwaited()) {
@@ -334,9 +368,9 @@ public final class RollbackCheck {
                                 >= voters.size());
     }
 
-    private List<SiteRecord> listUpgradedVoters() {
+    private List<SiteRecord> listAwaitedVoters() {
         return listVoters().stream()
-                .filter(site -> !importedIds.contains(site.id))
+                .filter(site -> importWaitMs > 0 || !importedIds.contains(site.id))
                 .toList();
     }
 
