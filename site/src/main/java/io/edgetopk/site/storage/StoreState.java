@@ -11,8 +11,6 @@ import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.StoreDirectory;
 import io.edgetopk.site.storage.log.History;
 import io.edgetopk.site.storage.retained.MistimedRecords;
-import io.edgetopk.site.storage.run.ColumnSelector;
-import io.edgetopk.site.storage.run.RunSet;
 import io.edgetopk.site.storage.table.KeyHasher;
 import io.edgetopk.site.storage.table.PageMemory;
 import java.io.Closeable;
@@ -52,8 +50,7 @@ final class StoreState implements Closeable {
         this.hashSeed = hashSeed;
         var hasher = new KeyHasher(hashSeed);
         counts = new Counts(directory, memory, hasher);
-        senders = new SenderTable(
-                new RunSet(directory, SENDER_RUN_PREFIX, (older, newer) -> newer, ColumnSelector.NONE), hasher);
+        senders = new SenderTable(directory, SENDER_RUN_PREFIX, hasher);
     }
 
     long getLogId() {
