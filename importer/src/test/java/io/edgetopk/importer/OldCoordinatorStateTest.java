@@ -1,11 +1,11 @@
 package io.edgetopk.importer;
 
-import io.edgetopk.protocol.coordinator.Commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.edgetopk.importer.v4.state.RankingState;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.coordinator.Answer;
+import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
@@ -184,10 +184,12 @@ class OldCoordinatorStateTest {
                 entries.stream().map(RankingCatalog.Entry::id).toList();
         var firstBatch = new Command.Batch(NEW_TERM, 1, imported.options(), rankingIds, List.of());
         replica.handleCommitted(new Stamp(NEW_TERM, 1, epochMs), CommandCodec.encode(firstBatch), 0);
- // The old log may be a backup, so the answers first wait for any sites that are upgraded already.
- boolean hasVoter = imported.sites().stream().anyMatch(site -> site.logId() != 0 && site.state() == Answer.SiteState.ACTIVE && site.receiverId() == null);
- assertThat(replica.isWithholdingAnswers() || !hasVoter).isTrue();
- replica.handleCommitted(new Stamp(NEW_TERM, 10_001, epochMs), Commands.createBarrier(), 0);
+        // The old log may be a backup, so the answers first wait for any sites that are upgraded already.
+        boolean hasVoter = imported.sites().stream()
+                .anyMatch(site ->
+                        site.logId() != 0 && site.state() == Answer.SiteState.ACTIVE && site.receiverId() == null);
+        assertThat(replica.isWithholdingAnswers() || !hasVoter).isTrue();
+        replica.handleCommitted(new Stamp(NEW_TERM, 10_001, epochMs), Commands.createBarrier(), 0);
         for (RankingCatalog.Entry entry : entries) {
             var oldAnswers = listAnswers(old.state.rankings.get(entry.id()));
             RankingStatus status = replica.getStatus(entry);

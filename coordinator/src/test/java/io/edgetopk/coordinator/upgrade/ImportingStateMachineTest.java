@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator.upgrade;
 
-import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -14,6 +13,7 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -77,7 +77,8 @@ class ImportingStateMachineTest {
 
         leader.lead(2, Integer.MAX_VALUE);
 
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(leader.liveCommands).containsExactly(barrier));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(leader.liveCommands).containsExactly(barrier));
     }
 
     @Test
@@ -194,7 +195,7 @@ class ImportingStateMachineTest {
         final CoordinatorProtocol protocol = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
         final ImportingStateMachine machine = new ImportingStateMachine(this, this::appendCommand);
         final List<byte[]> liveCommands = new CopyOnWriteArrayList<>();
- volatile boolean wasLeader;
+        volatile boolean wasLeader;
         volatile boolean hasLostLeadership;
         private long leaderTerm;
         private int remainingAppendCount;
@@ -228,7 +229,7 @@ class ImportingStateMachineTest {
         @Override
         public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
             liveCommands.add(command);
- protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, 0);
+            protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, 0);
             return protocol.getLastCommandError();
         }
 
@@ -244,7 +245,9 @@ class ImportingStateMachineTest {
 
         @Override
         public byte[] createBarrierCommand(RecoveryState recoveryState) {
-            return recoveryState == RecoveryState.ROLLED_BACK ? Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK) : Commands.createBarrier();
+            return recoveryState == RecoveryState.ROLLED_BACK
+                    ? Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK)
+                    : Commands.createBarrier();
         }
 
         @Override

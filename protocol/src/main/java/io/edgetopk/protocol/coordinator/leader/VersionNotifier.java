@@ -1,12 +1,12 @@
 package io.edgetopk.protocol.coordinator.leader;
 
-import java.util.stream.Stream;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.coordinator.state.ReplicatedState;
 import io.edgetopk.protocol.coordinator.state.RollbackCheck;
 import io.edgetopk.protocol.coordinator.state.SiteRecord;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.stream.Stream;
 
 /**
  * Tells the sites, in turn, the highest published version, by which a {@link RollbackCheck} recognizes a restored log. One site
@@ -29,7 +29,8 @@ final class VersionNotifier {
         long version = state.rollbackCheck.getMaxVersion();
         long firstVersion = state.rollbackCheck.getFirstVersionAfterStart();
         if (version >= firstVersion) {
-            streamUntold(sessions, state, firstVersion).forEach(session -> session.sendPublishedVersion(version, output));
+            streamUntold(sessions, state, firstVersion)
+                    .forEach(session -> session.sendPublishedVersion(version, output));
         }
         if (nowMs < nextNoticeMs || watermarkSum == previousSum) {
             return;
@@ -42,7 +43,10 @@ final class VersionNotifier {
                 });
     }
 
-private static Stream<Session> streamUntold(Collection<Session> sessions, ReplicatedState state, long version) {
- return sessions.stream().filter(session -> session.isConfirmed() && session.getToldVersion() < version && state.rollbackCheck.isCompared(session.getSiteId()));
- }
+    private static Stream<Session> streamUntold(Collection<Session> sessions, ReplicatedState state, long version) {
+        return sessions.stream()
+                .filter(session -> session.isConfirmed()
+                        && session.getToldVersion() < version
+                        && state.rollbackCheck.isCompared(session.getSiteId()));
+    }
 }

@@ -66,9 +66,9 @@ public final class RollbackCheck {
     private long importWaitMs;
 
     /** The first version after the last start of the whole group, or 0. */
- private long firstVersionAfterStart;
+    private long firstVersionAfterStart;
 
- private boolean isWithholding;
+    private boolean isWithholding;
     private boolean hasRolledBackInTerm;
 
     /** True from a rollback until no site is awaited. */
@@ -115,11 +115,11 @@ public final class RollbackCheck {
     }
 
     /** Returns a version that every site should know, because it exposes any backup that was taken while the group was stopped. */
- public long getFirstVersionAfterStart() {
- return firstVersionAfterStart;
- }
+    public long getFirstVersionAfterStart() {
+        return firstVersionAfterStart;
+    }
 
- /** Returns true once the site may be told a version, which can then no longer be taken for a lost one. */
+    /** Returns true once the site may be told a version, which can then no longer be taken for a lost one. */
     public boolean isCompared(String siteId) {
         return maxToldVersions.getOrDefault(siteId, UNTOLD) == COMPARED;
     }
@@ -159,8 +159,8 @@ public final class RollbackCheck {
     /** Returns true if the barrier proves a rollback, which the caller must start. */
     boolean handleBarrier(Barrier.Cause cause) {
         if (cause == Barrier.Cause.GROUP_START || cause == Barrier.Cause.ROLLBACK) {
- handleGroupStart();
-}
+            handleGroupStart();
+        }
         return cause == Barrier.Cause.ROLLBACK && !hasRolledBackInTerm && !maxToldVersions.isEmpty();
     }
 
@@ -226,7 +226,7 @@ public final class RollbackCheck {
         importedIds.addAll(maxToldVersions.keySet());
         unreportedIds.addAll(importedIds);
         importWaitMs = IMPORT_WAIT_MS;
- handleGroupStart();
+        handleGroupStart();
     }
 
     /** Returns when the answers may be released by time alone. */
@@ -306,7 +306,7 @@ public final class RollbackCheck {
         writer.writeList(heldIds, writer::writeString);
         writer.writeList(restartedIds, writer::writeString);
         writer.writeUnsigned(importWaitMs);
- writer.writeUnsigned(firstVersionAfterStart);
+        writer.writeUnsigned(firstVersionAfterStart);
     }
 
     void read(BitReader reader) {
@@ -327,16 +327,16 @@ public final class RollbackCheck {
             heldIds.addAll(reader.readList(reader::readString));
             restartedIds.addAll(reader.readList(reader::readString));
             importWaitMs = reader.readUnsigned();
- firstVersionAfterStart = reader.readUnsigned();
+            firstVersionAfterStart = reader.readUnsigned();
         }
     }
 
     private void handleGroupStart() {
- isWithholding = true;
- firstVersionAfterStart = maxToldVersions.isEmpty() ? 0 : getMaxVersion() + 1;
- }
+        isWithholding = true;
+        firstVersionAfterStart = maxToldVersions.isEmpty() ? 0 : getMaxVersion() + 1;
+    }
 
- /** Returns true if the cluster has lost entries, and has yet to learn what this site has saved of them. */
+    /** Returns true if the cluster has lost entries, and has yet to learn what this site has saved of them. */
     private boolean isRecoverySource(Open open) {
         SiteRecord site = sites.find(open.siteId());
         if (site != null && site.isAwaited()) {
