@@ -13,6 +13,7 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -65,6 +66,19 @@ class ImportingStateMachineTest {
             assertThat(replica.protocol.getSites()).hasSameSizeAs(SITE_IDS);
             assertThat(replica.protocol.createSnapshot()).isEqualTo(second.protocol.createSnapshot());
         }
+    }
+
+    @Test
+    void rollbackThatAReplicaReportsDuringTheImportTakesEffectAfterIt() {
+        byte[] barrier = Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK);
+        log.add(new Entry(1, createInitializationOfFormat5(CLUSTER_ID)));
+        log.add(new Entry(2, barrier));
+        var leader = new Replica();
+
+        leader.lead(2, Integer.MAX_VALUE);
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(leader.liveCommands).containsExactly(barrier));
     }
 
     @Test
@@ -180,6 +194,7 @@ class ImportingStateMachineTest {
     private final class Replica implements ReplicatedStateMachine {
         final CoordinatorProtocol protocol = new CoordinatorProtocol(new CoordinatorSettings(1, false, 1));
         final ImportingStateMachine machine = new ImportingStateMachine(this, this::appendCommand);
+        final List<byte[]> liveCommands = new CopyOnWriteArrayList<>();
         volatile boolean wasLeader;
         volatile boolean hasLostLeadership;
         private long leaderTerm;
@@ -213,6 +228,7 @@ class ImportingStateMachineTest {
 
         @Override
         public Optional<String> applyCommand(long logIndex, long term, long monotonicMs, long epochMs, byte[] command) {
+            liveCommands.add(command);
             protocol.handleCommitted(new Stamp(term, monotonicMs, epochMs), command, 0);
             return protocol.getLastCommandError();
         }
@@ -229,7 +245,9 @@ class ImportingStateMachineTest {
 
         @Override
         public byte[] createBarrierCommand(RecoveryState recoveryState) {
-            return Commands.createBarrier();
+            return recoveryState == RecoveryState.ROLLED_BACK
+                    ? Commands.createBarrierAfterRestart(Barrier.Cause.ROLLBACK)
+                    : Commands.createBarrier();
         }
 
         @Override
