@@ -8,12 +8,16 @@ import java.util.List;
  * with the size that this one may have too. A user above its allowance must shrink. Thread-safe.
  */
 public final class SharedLimit {
-    private final long limit;
+    private long limit;
     private final List<Account> accounts = new ArrayList<>();
     private long totalUsage;
 
     public SharedLimit(long limit) {
         this.limit = limit;
+    }
+
+    public synchronized void setLimit(long newLimit) {
+        limit = newLimit;
     }
 
     public synchronized Account openAccount() {

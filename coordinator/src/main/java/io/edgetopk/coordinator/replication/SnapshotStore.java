@@ -1,13 +1,10 @@
 package io.edgetopk.coordinator.replication;
 
-import io.edgetopk.protocol.codec.ByteSource;
-import java.io.RandomAccessFile;
-import java.util.function.Consumer;
 import io.edgetopk.files.Directories;
-import java.io.DataInputStream;
+import io.edgetopk.protocol.codec.ByteSource;
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -19,7 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -128,7 +125,8 @@ final class SnapshotStore extends SimpleStateMachineStorage {
                 throw new IOException(file + " has format version=" + version + ", expected " + FORMAT_VERSION);
             }
             long originEpochMs = input.readLong();
-            reader.accept(new Snapshot(info.getTermIndex(), originEpochMs, new FileSource(input, input.length() - HEADER_BYTES)));
+            reader.accept(new Snapshot(
+                    info.getTermIndex(), originEpochMs, new FileSource(input, input.length() - HEADER_BYTES)));
         }
     }
 

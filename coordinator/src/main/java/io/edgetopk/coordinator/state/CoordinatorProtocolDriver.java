@@ -1,6 +1,5 @@
 package io.edgetopk.coordinator.state;
 
-import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.coordinator.replication.Futures;
 import io.edgetopk.coordinator.replication.Leadership;
@@ -11,6 +10,7 @@ import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.NamedToken;

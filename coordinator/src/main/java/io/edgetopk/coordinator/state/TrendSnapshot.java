@@ -1,12 +1,10 @@
 package io.edgetopk.coordinator.state;
 
-import io.edgetopk.protocol.codec.ByteSource;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicLong;
 import io.edgetopk.coordinator.answer.RankingTrend;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.state.AnswerSites;
 import java.nio.ByteBuffer;
@@ -15,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 
 /**
  * The rankings' trends in a snapshot, so that a replica which loads it gives a version the same rates as the others. They

@@ -4,6 +4,7 @@ import io.edgetopk.coordinator.replication.Leadership;
 import io.edgetopk.coordinator.replication.RecoveryState;
 import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.protocol.FormatVersion;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Stamp;
 import java.util.Arrays;
 import java.util.List;
@@ -138,7 +139,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public void restoreSnapshot(long logIndex, byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, ByteSource snapshot) {
         OldLog.decodeSnapshot(snapshot)
                 .ifPresentOrElse(log -> phase = new Old(log), () -> beginLivePhase(logIndex, snapshot));
     }
@@ -205,7 +206,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
     private void applyChunk(long logIndex, Stamp stamp, byte[] command) {
         if (phase instanceof Importing importing && importing.received().addChunk(stamp.term(), command)) {
             importing.conversion().releaseMemory();
-            restoreSnapshot(logIndex, importing.received().takeSnapshot());
+            restoreSnapshot(logIndex, ByteSource.of(importing.received().takeSnapshot()));
             if (importing.hasRolledBack() && phase instanceof Live) {
                 // The old log is a backup, and no replica repeats the barrier that said so.
                 live.applyCommand(
@@ -219,7 +220,7 @@ public final class ImportingStateMachine implements ReplicatedStateMachine {
         }
     }
 
-    private void beginLivePhase(long logIndex, byte[] snapshot) {
+    private void beginLivePhase(long logIndex, ByteSource snapshot) {
         live.restoreSnapshot(logIndex, snapshot);
         synchronized (this) {
             boolean wasImporting = findImportReason().isPresent();

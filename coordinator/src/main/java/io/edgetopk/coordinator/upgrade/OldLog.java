@@ -4,6 +4,7 @@ import io.edgetopk.coordinator.state.TrendSnapshot;
 import io.edgetopk.importer.OldCoordinatorState;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Stamp;
 import io.edgetopk.protocol.coordinator.state.ReplayedState;
 import java.util.List;
@@ -32,13 +33,14 @@ sealed interface OldLog {
     }
 
     /** Returns empty if {@code snapshot} has the current format. */
-    static Optional<OldLog> decodeSnapshot(byte[] snapshot) {
-        if (OldCoordinatorState.isOldSnapshot(snapshot)) {
-            return Optional.of(new Frozen(OldCoordinatorState.decodeSnapshot(snapshot)));
+    static Optional<OldLog> decodeSnapshot(ByteSource snapshot) {
+        long offset = TrendSnapshot.findProtocolOffset(snapshot);
+        byte[] start = snapshot.readBytes(offset, Long.BYTES);
+        if (OldCoordinatorState.isOldSnapshot(start)) {
+            return Optional.of(new Frozen(OldCoordinatorState.decodeSnapshot(snapshot.toByteArray())));
         }
-        byte[] protocolSnapshot = TrendSnapshot.decodeSnapshot(snapshot).protocolSnapshot();
-        return readFormatVersion(protocolSnapshot) < FormatVersion.LATEST
-                ? Optional.of(new Replayed(ReplayedState.decodeSnapshot(protocolSnapshot)))
+        return readFormatVersion(start) < FormatVersion.LATEST
+                ? Optional.of(new Replayed(ReplayedState.decodeSnapshot(snapshot.readBytes(offset, Long.MAX_VALUE))))
                 : Optional.empty();
     }
 

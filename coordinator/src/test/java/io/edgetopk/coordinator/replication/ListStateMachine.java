@@ -1,8 +1,8 @@
 package io.edgetopk.coordinator.replication;
 
-import io.edgetopk.protocol.codec.ByteSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.edgetopk.protocol.codec.ByteSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

@@ -9,6 +9,7 @@ import io.edgetopk.coordinator.replication.ReplicatedStateMachine;
 import io.edgetopk.coordinator.replication.UnavailableException;
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
@@ -122,7 +123,7 @@ class ImportingStateMachineTest {
         leader.lead(2, Integer.MAX_VALUE);
         await().atMost(TIMEOUT).until(() -> leader.wasLeader);
 
-        follower.machine.restoreSnapshot(log.size() - 1, leader.protocol.createSnapshot());
+        follower.machine.restoreSnapshot(log.size() - 1, ByteSource.of(leader.protocol.createSnapshot()));
 
         assertThat(follower.machine.findImportReason()).isEmpty();
         assertThat(follower.protocol.getClusterId()).hasValue(CLUSTER_ID);
@@ -239,8 +240,8 @@ class ImportingStateMachineTest {
         }
 
         @Override
-        public void restoreSnapshot(long logIndex, byte[] snapshot) {
-            protocol.restoreSnapshot(snapshot);
+        public void restoreSnapshot(long logIndex, ByteSource snapshot) {
+            protocol.restoreSnapshot(snapshot.toByteArray());
         }
 
         @Override

@@ -1,16 +1,16 @@
 package io.edgetopk.protocol.codec;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import static io.edgetopk.protocol.codec.MalformedDataException.checkRange;
 
 import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link BitWriter} wrote. Every method throws {@link MalformedDataException} on invalid input. */
 public final class BitReader {
@@ -133,7 +133,8 @@ public final class BitReader {
 
     public byte[] readBytes() {
         long length = readUnsigned(5);
-        return readAligned((int) checkRange("byte count", length, 0, Math.min(Integer.MAX_VALUE, getRemainingBits() / Byte.SIZE)));
+        return readAligned(
+                (int) checkRange("byte count", length, 0, Math.min(Integer.MAX_VALUE, getRemainingBits() / Byte.SIZE)));
     }
 
     /** Skips to a byte boundary and returns all remaining bytes. */

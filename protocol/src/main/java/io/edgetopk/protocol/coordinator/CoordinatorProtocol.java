@@ -5,6 +5,8 @@ import io.edgetopk.protocol.LinkProtocol;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.Output;
 import io.edgetopk.protocol.certificate.Certificate;
+import io.edgetopk.protocol.codec.BitReader;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.codec.MalformedDataException;
 import io.edgetopk.protocol.coordinator.leader.Batcher;
 import io.edgetopk.protocol.coordinator.leader.CopyCollector;
@@ -452,6 +454,11 @@ public final class CoordinatorProtocol implements LinkProtocol {
      * @throws MalformedDataException if the snapshot is invalid or has another format version
      */
     public void restoreSnapshot(byte[] snapshot) {
+        restoreSnapshot(new BitReader(ByteSource.of(snapshot)));
+    }
+
+    /** Like {@link #restoreSnapshot(byte[])}, for the rest of {@code snapshot}. */
+    public void restoreSnapshot(BitReader snapshot) {
         state = SnapshotCodec.decode(snapshot);
         leader = null;
     }

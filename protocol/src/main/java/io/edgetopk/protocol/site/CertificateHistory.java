@@ -19,7 +19,7 @@ final class CertificateHistory {
     private static final int CHECKPOINT_INTERVAL = 16;
 
     /** An entry's row and the reference to its key. The keys themselves are shared between certificates. */
-    private static final int BYTES_PER_ENTRY = 44;
+    static final int BYTES_PER_ENTRY = 44;
 
     /**
      * @param certificate never null in the first and the last element, and where {@code step} is null

@@ -12,6 +12,11 @@ final class CertificateMemory {
     /** A capacity unit's key and row, the results of a search that has found it, and its part in deriving the next certificate. */
     private static final int BYTES_PER_UNIT = 512;
 
+    // On a large machine the heap's share is far above the site's memory limit. Six copies of the rows let a rewind
+    // derive little.
+    private static final long MIN_USEFUL_HISTORY_BYTES = 32L << 20;
+    private static final long USEFUL_HISTORY_BYTES_PER_UNIT = 6L * CertificateHistory.BYTES_PER_ENTRY;
+
     /** In capacity units. */
     final SharedLimit entries;
 
@@ -41,7 +46,8 @@ final class CertificateMemory {
 
     /** Call it after a history has grown. */
     void shrinkHistories() {
-        while (getHistoryBytes() > maxHistoryBytes) {
+        long usefulBytes = Math.max(MIN_USEFUL_HISTORY_BYTES, USEFUL_HISTORY_BYTES_PER_UNIT * entries.getTotalUsage());
+        while (getHistoryBytes() > Math.min(maxHistoryBytes, usefulBytes)) {
             Collections.max(histories, Comparator.comparingLong(CertificateHistory::getHeapBytes))
                     .shrink();
         }

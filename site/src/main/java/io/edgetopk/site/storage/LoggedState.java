@@ -68,6 +68,7 @@ final class LoggedState implements ReplicaStore {
         reserve = new DiskReserve(directory, settings);
         log = new WriteAheadLog(
                 directory, state.getLogId(), position, settings.minSnapshotLogBytes(), reserve::overwriteFile);
+        state.getCounts().limitCaches(settings.getCacheHeapBytes());
         records = new LogRecords(state);
         replicaSpillPolicy = new SpillPolicy(settings, state.getCounts());
         minSpillGrowthBytes = settings.tableBytes() / 8;

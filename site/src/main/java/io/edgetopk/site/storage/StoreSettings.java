@@ -30,6 +30,8 @@ public record StoreSettings(
     /** The heap's part of that reserve. */
     private static final long HEAP_RESERVE_BYTES = 64L << 20;
 
+    private static final long MIN_CACHE_HEAP_BYTES = 512L << 20;
+
     public StoreSettings {
         checkRange("tableBytes", tableBytes, MIN_TABLE_BYTES, MAX_MEMORY_LIMIT_BYTES);
         checkRange("maxKeysInMemory", maxKeysInMemory, 1, MAX_KEYS_IN_MEMORY);
@@ -56,6 +58,11 @@ public record StoreSettings(
     long getAvailablePageBytes() {
         long availableBytes = tableBytes + HEAP_RESERVE_BYTES - processHeapBytes.getAsLong();
         return Math.min(tableBytes, Math.max(availableBytes, (tableBytes + PROCESS_RESERVE_BYTES) / 4));
+    }
+
+    /** Returns the heap of which the caches may have their shares. On a large machine {@code -Xmx} is far above the memory limit. */
+    long getCacheHeapBytes() {
+        return Math.max(MIN_CACHE_HEAP_BYTES, tableBytes + PROCESS_RESERVE_BYTES);
     }
 
     /** Returns the size of the {@link DiskReserve}: 1 MiB in production, and less beside smaller log segments. */

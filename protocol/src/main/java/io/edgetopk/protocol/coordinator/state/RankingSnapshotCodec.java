@@ -22,12 +22,6 @@ import java.util.function.Supplier;
 
 /** The answers and certificates of one ranking in a snapshot. Each tracked key is stored once, in a table. */
 final class RankingSnapshotCodec {
-    /**
-     * The JVM reaches no safepoint while it copies or hashes one array. With hundreds of megabytes of keys in one, all
-     * threads would stop for longer than the election timeout (journal/late-reports.md).
-     */
-    private static final int CHUNK_BYTES = 500_000;
-
     private RankingSnapshotCodec() {}
 
     /**
@@ -42,11 +36,13 @@ final class RankingSnapshotCodec {
         certificates.forEach(indexed -> indexed.certificate().retainEntries());
         Consumer<Supplier<BitWriter>> dormantKeys = ranking.dormantKeys.captureSnapshot();
         return sink -> {
+            writer.setChunkSink(sink);
             answers.accept(writer);
-            ChunkWriter chunks = new ChunkWriter(writer, sink);
-            dormantKeys.accept(chunks::getWriter);
-            writeCertificates(chunks, certificates);
-            chunks.finish();
+            dormantKeys.accept(() -> {
+                writer.passChunkIfFull();
+                return writer;
+            });
+            encodeCertificates(writer, certificates, sink);
         };
     }
 
@@ -64,9 +60,9 @@ final class RankingSnapshotCodec {
 
     /** Appends {@code certificates} to {@code writer}, releases their entries, and passes all of its content to {@code sink}. */
     static void encodeCertificates(BitWriter writer, List<IndexedCertificate> certificates, Consumer<byte[]> sink) {
-        ChunkWriter chunks = new ChunkWriter(writer, sink);
-        writeCertificates(chunks, certificates);
-        chunks.finish();
+        writer.setChunkSink(sink);
+        writeCertificates(writer, certificates);
+        sink.accept(writer.toByteArray());
     }
 
     static List<Certificate> readCertificates(BitReader reader, int certificateCount, RowPool pool) {
@@ -84,7 +80,7 @@ final class RankingSnapshotCodec {
     }
 
     /** Numbers the keys by their first use, because their ids differ between replicas. */
-    private static void writeCertificates(ChunkWriter chunks, List<IndexedCertificate> certificates) {
+    private static void writeCertificates(BitWriter writer, List<IndexedCertificate> certificates) {
         List<Key> keys = new ArrayList<>();
         // By id: the key's number, which starts at 1, or 0.
         IntArrayList numbers = new IntArrayList();
@@ -100,39 +96,15 @@ final class RankingSnapshotCodec {
                 }
             }
         }
-        chunks.getWriter().writeUnsigned(keys.size());
-        keys.forEach(key -> chunks.getWriter().writeKey(key));
+        writer.writeList(keys, writer::writeKey);
         for (IndexedCertificate indexed : certificates) {
-            BitWriter writer = chunks.getWriter();
+            writer.passChunkIfFull();
             int[] entryNumbers = new int[indexed.keyIds().length];
             Arrays.setAll(entryNumbers, index -> numbers.getInt(indexed.keyIds()[index]));
             writer.writeUnsigned(entryNumbers.length);
             IntColumnCodec.writeColumn(writer, entryNumbers);
             CertificateCodec.writeWithoutKeys(writer, indexed.certificate());
             indexed.certificate().releaseEntries();
-        }
-    }
-
-    /** Splits a bit stream into chunks, at byte boundaries. */
-    private static final class ChunkWriter {
-        private final Consumer<byte[]> sink;
-        private final BitWriter writer;
-
-        ChunkWriter(BitWriter writer, Consumer<byte[]> sink) {
-            this.sink = sink;
-            this.writer = writer;
-        }
-
-        /** Returns the writer for the next value. */
-        BitWriter getWriter() {
-            if (writer.getByteCount() > CHUNK_BYTES && writer.getPaddingWidth() == 0) {
-                sink.accept(writer.takeBytes());
-            }
-            return writer;
-        }
-
-        void finish() {
-            sink.accept(writer.toByteArray());
         }
     }
 }

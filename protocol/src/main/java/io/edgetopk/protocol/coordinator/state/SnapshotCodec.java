@@ -5,6 +5,7 @@ import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.RowPool;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.log.CommandCodec;
 import io.edgetopk.protocol.coordinator.period.PeriodLedger;
 import io.edgetopk.protocol.message.MessageCodec;
@@ -68,7 +69,10 @@ public final class SnapshotCodec {
     }
 
     public static ReplicatedState decode(byte[] bytes) {
-        BitReader reader = new BitReader(bytes);
+        return decode(new BitReader(ByteSource.of(bytes)));
+    }
+
+    public static ReplicatedState decode(BitReader reader) {
         ReplicatedState state = new ReplicatedState();
         reader.readFormatVersion("snapshot format version");
         state.setClusterId(reader.readLong(), reader.readInt("locatorBits", 1, Locators.MAX_BIT_COUNT));

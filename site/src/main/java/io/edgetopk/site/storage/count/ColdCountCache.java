@@ -54,6 +54,11 @@ final class ColdCountCache {
         evictEntries();
     }
 
+    /** Returns how much the cache can hold now besides the tracked keys. */
+    long getSpareBytes() {
+        return Math.min(SPARE_BYTES, account.getAllowance() - (maxBytes - SPARE_BYTES));
+    }
+
     /** Leaves the memory to the other rankings. Any thread may call it. */
     void close() {
         account.close();

@@ -102,7 +102,9 @@ final class CountReader {
                 }
                 finishedScan = scan;
                 return repeatWithLookups(cut, search, known -> search.improveWithScan(known, bounded));
-            } else if (scanTask == null && !search.isCompletedByRepetition() && readCut(cut, this::isScanUseful)) {
+            } else if (scanTask == null
+                    && !search.isCompletedByRepetition(coldCounts.getSpareBytes())
+                    && readCut(cut, this::isScanUseful)) {
                 context.scanCount().incrementAndGet();
                 runningScan = scan;
                 scanTask = context.directory().startTask(() -> runScan(scan));

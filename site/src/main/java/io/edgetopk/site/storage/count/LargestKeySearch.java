@@ -98,11 +98,10 @@ final class LargestKeySearch {
     }
 
     /** Returns true if the query lacks only lookups that the cache can hold, so that repeating it completes its answer. */
-    boolean isCompletedByRepetition() {
+    boolean isCompletedByRepetition(long spareCacheBytes) {
         return !isBoundTooHigh
                 && deferredBytes > 0
-                && deferredBytes + ColdCountCache.estimateBytes(lookedUpCounts.keySet())
-                        <= ColdCountCache.SPARE_BYTES / 2;
+                && deferredBytes + ColdCountCache.estimateBytes(lookedUpCounts.keySet()) <= spareCacheBytes / 2;
     }
 
     private Cut.LargestKeys findWithBounds(KnownCounts known) {

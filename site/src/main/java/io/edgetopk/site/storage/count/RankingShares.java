@@ -15,13 +15,21 @@ final class RankingShares {
     private static final int BYTES_PER_LISTED_HASH = 2 * 64 * 12;
 
     private final long heapBytes;
+    private volatile long cacheHeapBytes;
     private final SharedLimit coldCounts;
     private volatile int rankingCount = 1;
     private volatile int bufferCount = 1;
 
     RankingShares(long heapBytes) {
         this.heapBytes = heapBytes;
+        cacheHeapBytes = heapBytes;
         coldCounts = new SharedLimit(HeapShare.COLD_COUNTS.computeBytes(heapBytes));
+    }
+
+    /** See {@link Counts#limitCaches}. */
+    void limitCaches(long maxHeapBytes) {
+        cacheHeapBytes = Math.min(heapBytes, maxHeapBytes);
+        coldCounts.setLimit(HeapShare.COLD_COUNTS.computeBytes(cacheHeapBytes));
     }
 
     void setCounts(int newRankingCount, int newBufferCount) {
@@ -60,7 +68,7 @@ final class RankingShares {
     }
 
     private int divideShare(HeapShare share, int userCount, int bytesPerItem) {
-        long count = share.computeBytes(heapBytes) / userCount / bytesPerItem;
+        long count = share.computeBytes(cacheHeapBytes) / userCount / bytesPerItem;
         return (int) Math.max(1, Math.min(Integer.MAX_VALUE, count));
     }
 }
