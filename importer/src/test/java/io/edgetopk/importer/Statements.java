@@ -19,7 +19,11 @@ final class Statements {
                 .isEqualTo(old.coverage());
         assertThat(converted.getBorder()).isEqualTo(old.getBorder());
         assertThat(converted.getPlannedBorder()).isEqualTo(old.getPlannedBorder());
-        assertThat(converted.backlog()).usingRecursiveComparison().isEqualTo(old.backlog());
+        assertThat(converted.backlog())
+                .usingRecursiveComparison()
+                .ignoringFields("isMemoryFull")
+                .isEqualTo(old.backlog());
+        assertThat(converted.backlog().isMemoryFull()).isFalse();
         assertThat(converted.entries()).hasSameSizeAs(old.entries());
         for (int index = 0; index < old.entries().size(); index++) {
             var oldEntry = old.entries().get(index);
