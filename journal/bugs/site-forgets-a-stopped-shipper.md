@@ -13,7 +13,11 @@ The site also retries unsaved changes once a second. The first start imports `DA
 event clock, and so would flag windows after a clock correction although no event was dated.
 
 **Cost.** The site's format is 5, so mirrors are upgraded before their site. One commit for each followed log of a new shipper process. `/v1/senders` answers 503 until the log is
-open, and a new sender gets 503 while the site refuses events. A merge does not carry senders: those that move to the receiver report there.
+open, and a new sender gets 503 while the site refuses events.
+
+**Merges.** The first fix left them out, on the guess that a sender which moves to the receiver reports there in time. A model testing the clients showed that it does not: the merge itself closed the
+period, with 100 of 1,100 lines. A merge's commit now adds the senders to the receiver. That period is flagged rather than held, because the receiver has reported it already and the command waits for
+its next report. A follower that moves to a third site must be deleted at the receiver, or lags there for a day. `MergeTest.receiverGetsTheSendersThatItLacks` and `IngestQueueTest` cover it.
 
 **Tests.** `ReportingSendersTest`, `SenderMonitorTest.reportIsRefusedUntilTheLogHasItsSender` and `SiteServerTest.importsTheSenderFilesOfRelease5Once`. The simulator runs the production
 `SenderMonitor`, and `--stop-senders` keeps each producer away after a restart of its site. That is an option, so that the pinned seeds keep their workload.

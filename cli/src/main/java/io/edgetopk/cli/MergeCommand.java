@@ -3,6 +3,7 @@ package io.edgetopk.cli;
 import io.edgetopk.client.AdminClient;
 import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.SiteClient;
+import io.edgetopk.site.SenderFiles;
 import io.edgetopk.site.mirror.ReplicaDirectory;
 import io.edgetopk.site.storage.RetiredDirectory;
 import io.edgetopk.site.storage.disk.Disk;
@@ -54,6 +55,7 @@ final class MergeCommand implements Callable<Integer> {
         String siteId = new SiteClient(url, options).getStatus().site();
         try (Disk disk = FileDisk.openExisting(directory);
                 RetiredDirectory retired = openRetired(disk)) {
+            retired.addSenders(new SenderFiles(directory).readSenders());
             var receiver = new MergeSender(new AdminClient(List.of(url), options), siteId);
             boolean isNew = retired.mergeInto(siteId, receiver, new SecureRandom());
             spec.commandLine()

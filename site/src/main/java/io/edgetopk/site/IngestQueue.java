@@ -12,6 +12,7 @@ import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.transport.http.HttpException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -67,9 +68,15 @@ final class IngestQueue implements BatchSink {
         return submitEntry(new Entry(batch, null, System.nanoTime(), new CompletableFuture<>()));
     }
 
-    CompletableFuture<AppendResult> submitMergeStep(MergeStep step) {
-        return submitChange(
-                (store, eventTimeMs, callback) -> store.appendMergeStep(step.extendDamage(eventTimeMs), callback));
+    /** {@code monitor} gets the step's senders before any cut has its counts, so that no period closes without their flag. */
+    CompletableFuture<AppendResult> submitMergeStep(MergeStep step, SenderMonitor monitor) {
+        return submitChange((store, eventTimeMs, callback) ->
+                store.appendMergeStep(step.extendDamage(eventTimeMs), result -> {
+                    if (result instanceof AppendResult.Saved saved && !saved.duplicate()) {
+                        monitor.restoreSenders(List.of(), step.senders());
+                    }
+                    callback.accept(result);
+                }));
     }
 
     /** The senders that {@code monitor} has when their turn comes are saved, so no earlier state can replace a later one. */

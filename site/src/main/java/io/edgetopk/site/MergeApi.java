@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 
 /** The route by which {@code edgetopk merge} adds a retired site's counts, one {@link MergeStep} a request. */
 public final class MergeApi {
@@ -47,8 +48,12 @@ public final class MergeApi {
         return Cbor.MAPPER.writeValueAsBytes(step);
     }
 
-    static void register(Router router, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
-        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, queue, leader, labels));
+    static void register(
+            Router router,
+            Function<MergeStep, CompletableFuture<AppendResult>> writer,
+            MergeRequests leader,
+            SortedMap<String, String> labels) {
+        router.addAsyncRoute("POST", PATH, AccessScope.ADMIN, request -> handleStep(request, writer, leader, labels));
     }
 
     /**
@@ -56,10 +61,13 @@ public final class MergeApi {
      * already, once every ranking counts it.
      */
     private static CompletionStage<Response> handleStep(
-            Request request, IngestQueue queue, MergeRequests leader, SortedMap<String, String> labels) {
+            Request request,
+            Function<MergeStep, CompletableFuture<AppendResult>> writer,
+            MergeRequests leader,
+            SortedMap<String, String> labels) {
         MergeStep step = parseStep(request);
         MergeSource source = step.sequence() == 0 ? parseSource(step) : null;
-        return queue.submitMergeStep(step).thenCompose(result -> {
+        return writer.apply(step).thenCompose(result -> {
             if (result instanceof AppendResult.Refused refused) {
                 int status = refused.reason() == AppendResult.Reason.MERGE_CONFLICT ? 409 : 503;
                 return CompletableFuture.completedFuture(

@@ -150,7 +150,11 @@ public final class SiteServer {
         mirrorApi.register(router, metrics);
         new SenderApi(senderMonitor, this::getMonitor, () -> queue.submitSenders(senderMonitor))
                 .register(router, metrics);
-        MergeApi.register(router, queue, mergeRequests, settings.protocol().labels());
+        MergeApi.register(
+                router,
+                step -> queue.submitMergeStep(step, senderMonitor),
+                mergeRequests,
+                settings.protocol().labels());
         HttpLimits limits = settings.http().limits().withBodyLimits(IngestApi.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
         InetSocketAddress address = HttpServer.start(loops, settings.http().withLimits(limits), router, metrics)
                 .getAddress();

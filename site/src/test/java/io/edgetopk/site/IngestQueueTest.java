@@ -3,9 +3,15 @@ package io.edgetopk.site;
 import static io.edgetopk.site.storage.StoreFixture.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SenderProgress;
 import io.edgetopk.simulator.disk.MemoryDisk;
+import io.edgetopk.site.ingest.SenderMonitor;
 import io.edgetopk.site.storage.AppendResult;
 import io.edgetopk.site.storage.EventBatch;
+import io.edgetopk.site.storage.MergeStep;
+import io.edgetopk.site.storage.SenderIdentity;
 import io.edgetopk.site.storage.SiteStore;
 import io.edgetopk.site.storage.StoreFixture;
 import io.edgetopk.site.storage.StoreSettings;
@@ -13,6 +19,7 @@ import io.edgetopk.transport.http.HttpException;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +56,31 @@ final class IngestQueueTest {
                 .containsExactly("503 not_ready", "503 outcome_unknown", "503 not_ready");
         store.apply();
         assertThat(store.getWatermark()).isEqualTo(1);
+    }
+
+    @Test
+    void senderOfAMergedSiteLagsOnceTheMergeIsCommitted() {
+        store.saveRegistrationAndSync(new Registration(1, 1, false, 1, RankingCatalog.INITIAL));
+        var monitor = new SenderMonitor(() -> 0);
+        var step = new MergeStep(
+                5,
+                1,
+                1,
+                0,
+                Map.of(RankingCatalog.BUILT_IN_ID, 0L),
+                List.of(new MergeStep.Log(77, 0)),
+                null,
+                List.of(),
+                null,
+                List.of(new SenderIdentity("a", "edge1:/a", "p1")));
+
+        CompletableFuture<AppendResult> result = queue.submitMergeStep(step, monitor);
+        queue.appendGroup(store, () -> 0);
+        assertThat(monitor.getProgress()).isEqualTo(SenderProgress.NONE);
+        store.commit();
+
+        assertThat(result.join()).isInstanceOf(AppendResult.Saved.class);
+        assertThat(monitor.getProgress().maxLagMs()).isEqualTo(SenderProgress.UNKNOWN_LAG_MS);
     }
 
     @Test

@@ -10,11 +10,6 @@ import org.junit.jupiter.api.Test;
 @Tag("system")
 final class KnownSeedFailuresTest {
     @Test
-    void knownBugPeriodWaitsForBackfillOfBusySite() {
-        assertSeedFails(4394, "these periods are not closed: [1799998200000 Optional[[s4]]]");
-    }
-
-    @Test
     void knownBugScheduleDelayAddsToErrorOfLeadersClock() {
         assertSeedFails(6004, "has no stale flag for Event[keyId=114, timeMs=1799999985671, trueTimeMs=1799999987231");
     }

@@ -70,7 +70,7 @@ public final class SenderMonitor {
         this.monotonicClockMs = monotonicClockMs;
     }
 
-    /** Adds the senders of earlier runs, which lag until they report. The log has only those of {@code saved}. */
+    /** Adds the senders of earlier runs or of a merged site, which lag until they report. The log may lack those of {@code imported}. */
     public synchronized void restoreSenders(Collection<SenderIdentity> saved, Collection<SenderIdentity> imported) {
         saved.forEach(identity -> restoreSender(identity, 0));
         imported.forEach(identity -> restoreSender(identity, changeCount.incrementAndGet()));

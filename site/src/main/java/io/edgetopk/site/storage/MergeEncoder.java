@@ -74,6 +74,13 @@ final class MergeEncoder {
                 });
             }
             LogRecords.writeMergeCommit(output, step.logs(), attemptNumber, logsByNumber);
+            Set<String> knownIds = new HashSet<>();
+            state.getReportingSenders().forEach(sender -> knownIds.add(sender.id()));
+            for (SenderIdentity sender : step.senders()) {
+                if (knownIds.add(sender.id())) {
+                    LogRecords.writeSenderAddition(output, sender);
+                }
+            }
         }
         return createResult(false);
     }

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param counts the counts to stage, if any
  * @param commit in the last step, what the attempt has sent for each ranking
  * @param source in the first step, the encoded {@link MergeSource}, which the site passes to the leader
+ * @param senders in the last step, the reporting senders of the retired log, whose lines may still be on their way
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record MergeStep(
@@ -37,7 +38,8 @@ public record MergeStep(
         List<Log> logs,
         @Nullable Chunk counts,
         @Nullable List<RankingTotal> commit,
-        byte @Nullable [] source) {
+        byte @Nullable [] source,
+        List<SenderIdentity> senders) {
 
     /** The most keys in one step. */
     public static final int MAX_KEY_COUNT = LogRecords.MAX_ID_COUNT;
@@ -98,13 +100,14 @@ public record MergeStep(
         windowStartsMs = Map.copyOf(windowStartsMs);
         logs = List.copyOf(logs);
         commit = commit == null ? null : List.copyOf(commit);
+        senders = commit == null || senders == null ? List.of() : List.copyOf(senders);
         if (logs.isEmpty() || sequence < 0 || (commit != null && (counts != null || sequence == 0))) {
             throw new IllegalArgumentException(
                     "a step needs logs and a sequence, and a commit must be a later step of its own");
         }
     }
 
-    /** Creates a step without a source. */
+    /** Creates a step without a source or senders. */
     MergeStep(
             long attemptId,
             long sequence,
@@ -114,7 +117,7 @@ public record MergeStep(
             List<Log> logs,
             @Nullable Chunk counts,
             @Nullable List<RankingTotal> commit) {
-        this(attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, commit, null);
+        this(attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, commit, null, List.of());
     }
 
     /**
@@ -128,7 +131,7 @@ public record MergeStep(
         List<RankingTotal> totals =
                 commit.stream().map(total -> total.extendDamage(eventTimeMs)).toList();
         return new MergeStep(
-                attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, totals, source);
+                attemptId, sequence, clusterId, catalogVersion, windowStartsMs, logs, counts, totals, source, senders);
     }
 
     boolean hasUncheckedTimes() {

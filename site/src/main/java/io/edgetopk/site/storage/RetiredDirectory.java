@@ -50,12 +50,14 @@ public final class RetiredDirectory implements Closeable {
     private final String sourceId;
     private final LoggedState logged;
     private final Registration registration;
+    private final List<SenderIdentity> senders;
 
     private RetiredDirectory(Disk disk, String sourceId, LoggedState logged, Registration registration) {
         this.disk = disk;
         this.sourceId = sourceId;
         this.logged = logged;
         this.registration = registration;
+        senders = new ArrayList<>(logged.getState().getReportingSenders());
     }
 
     /**
@@ -96,6 +98,11 @@ public final class RetiredDirectory implements Closeable {
         try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
             return markers.iterator().hasNext();
         }
+    }
+
+    /** Adds the senders that the directory has outside its log. */
+    public void addSenders(List<SenderIdentity> added) {
+        senders.addAll(added);
     }
 
     public long getWatermark() {
@@ -215,7 +222,8 @@ public final class RetiredDirectory implements Closeable {
                     logs,
                     chunk,
                     commit,
-                    source));
+                    source,
+                    senders));
         }
 
         MergeStep.RankingTotal sendRanking(RankingCounts ranking) throws IOException {

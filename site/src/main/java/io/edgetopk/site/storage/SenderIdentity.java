@@ -1,6 +1,7 @@
 package io.edgetopk.site.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.edgetopk.site.storage.disk.ByteReader;
 import io.edgetopk.site.storage.disk.ByteWriter;
@@ -12,6 +13,12 @@ import io.edgetopk.site.storage.disk.ByteWriter;
  * @param process the same for all logs of one running shipper
  */
 public record SenderIdentity(String id, String name, String process) {
+    public SenderIdentity {
+        requireNonNull(id, "id");
+        requireNonNull(name, "name");
+        requireNonNull(process, "process");
+    }
+
     static SenderIdentity readFrom(ByteReader input) {
         return new SenderIdentity(readText(input), readText(input), readText(input));
     }

@@ -334,6 +334,29 @@ final class BackfillTest {
         assertThat(checkCut(NOW_MS - 60_000).getEventCounts()).isEqualTo(new EventCounts(1, 0, 0));
     }
 
+    /** Asserts the symptom of a known issue: no step runs during a spill, and this site starts one whenever the last has ended. */
+    @Test
+    void knownBugPeriodWaitsForTheBackfillOfABusySite() {
+        commitSeconds(0, 100);
+        createRanking(Map.of("window", "hour"));
+        sealCut(START_MS);
+
+        for (int round = 0; round < 50; round++) {
+            fixture.commitGroup(createBatch(
+                    START_MS + 3_700_000,
+                    StoreFixture.createRandomKeys(round, 100, 8).stream()
+                            .map(key -> new Row(START_MS + 3_700_000, List.of(key)))
+                            .toList()));
+            assertThat(fixture.store.appendBackfillStep(() -> false, () -> {})).isFalse();
+            fixture.finishTasks();
+        }
+
+        int closingId = catalog.findClosingEntry(NAME).orElseThrow().id();
+        assertThat(fixture.store.getWatermark()).isEqualTo(10_000);
+        assertThat(fixture.store.sealCut(closingId, START_MS).getCoverage().windowStartMs())
+                .isZero();
+    }
+
     private void createRanking(Map<String, ?> fields) {
         catalog = catalog.withRanking(catalog.version() + 1, NAME, RankingDefinition.fromFields(fields), NOW_MS);
         fixture.store.saveCatalogUpdateAndSync(createRegistration());

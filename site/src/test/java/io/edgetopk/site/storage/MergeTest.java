@@ -106,6 +106,21 @@ final class MergeTest {
     }
 
     @Test
+    void receiverGetsTheSendersThatItLacks() throws IOException {
+        var stopped = new SenderIdentity("stopped", "edge1:/a", "p1");
+        var moved = new SenderIdentity("moved", "edge2:/a", "p3");
+        StoreFixture retired = createSite(1);
+        retired.commitSenders(stopped, new SenderIdentity("moved", "edge2:/a", "p2"));
+        StoreFixture site = createSite(2);
+        site.commitSenders(moved);
+
+        merge(retired, "s2", site);
+        site.restartAfterPowerLoss();
+
+        assertThat(site.store.getReportingSenders()).containsExactly(moved, stopped);
+    }
+
+    @Test
     void mergedLogsMoveOnAndNeverCountTwice() throws IOException {
         List<StoreFixture> sites = List.of(createSite(1), createSite(2), createSite(3));
         sites.forEach(site -> site.commitKeys("a"));
