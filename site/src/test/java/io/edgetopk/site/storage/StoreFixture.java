@@ -13,6 +13,7 @@ import io.edgetopk.protocol.ranking.RecordProjection;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.protocol.site.Registration;
+import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.simulator.disk.MemoryDisk;
 import io.edgetopk.site.storage.disk.BlockChunkReader;
 import io.edgetopk.site.storage.disk.DiskFile;
@@ -21,8 +22,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -77,6 +80,20 @@ public final class StoreFixture {
                     return Base64.getEncoder().encodeToString(bytes);
                 })
                 .toList();
+    }
+
+    /** Leaves no space on {@code disk}, and none in the log's last segment. */
+    public static void fillDisk(MemoryDisk disk, SiteStore store) {
+        disk.setCapacityBytes(0);
+        while (store.getWriteRefusal().isEmpty()) {
+            store.append(createBatch(List.of("filler")), result -> {});
+            store.commit();
+        }
+    }
+
+    /** Returns what a site knows just after its clock has agreed with the leader's. */
+    public static SiteTime createAgreedTime(long timeMs) {
+        return new SiteTime(timeMs, OptionalLong.of(timeMs), true, 0);
     }
 
     static void assertRefused(AppendResult result, AppendResult.Reason expected) {
@@ -154,6 +171,13 @@ public final class StoreFixture {
     AppendResult commitMergeStep(MergeStep step) {
         List<AppendResult> results = new ArrayList<>();
         store.appendMergeStep(step, results::add);
+        store.commit();
+        return results.get(0);
+    }
+
+    AppendResult commitSenders(SenderIdentity... senders) {
+        List<AppendResult> results = new ArrayList<>();
+        store.appendReportingSenders(new LinkedHashSet<>(List.of(senders)), results::add);
         store.commit();
         return results.get(0);
     }
