@@ -199,7 +199,9 @@ final class RankingReporter {
                 (long) (tickBytes / compressionRatio),
                 cuts.hasOutdatedLimits()
                         ? Limits.FIRST_KEYS_PER_RANK * ranking.definition().k()
-                        : Integer.MAX_VALUE);
+                        : Integer.MAX_VALUE,
+                stream.certificates.getMaxUnits(),
+                stream.certificates.getMaxAddedUnits());
         CutKind sameCutKind = hasUrgentPlan || hasWaitingKeys ? CutKind.SAME : CutKind.HELD;
         isCutExtra = sealsCut && isPendingCutExtra;
         if (tick != null && !sealsCut) {
@@ -266,6 +268,7 @@ final class RankingReporter {
 
     void handleBuilt(CertificateRequest request, CertificateBuilder.Result result, long nowMs) {
         stream.isBusy = false;
+        long partStartedAtMs = startedAtMs;
         startedAtMs = Long.MIN_VALUE;
         if (isClosed) {
             return;
@@ -287,7 +290,7 @@ final class RankingReporter {
                                 source.getCoverage().windowStartMs()));
         listener.accept(
                 new ReportPart(
-                        this, sealTick, isAligned, isCutExtra, request.plans().size(), result),
+                        this, sealTick, isAligned, isCutExtra, request.plans().size(), partStartedAtMs, result),
                 nowMs);
     }
 }
