@@ -1132,6 +1132,7 @@ components:
         first: {$ref: "#/components/schemas/Count"}
         watermark: {$ref: "#/components/schemas/Count"}
         duplicate: {type: boolean, description: An earlier request saved this producer sequence.}
+        cut_watermark: {$ref: "#/components/schemas/Count", description: "For a stream: the site has reported no later watermark to a coordinator."}
         time_ms: {type: integer, format: int64, description: "The time given to events without one, since the epoch."}
         rejected: {$ref: "#/components/schemas/Count", description: Invalid records.}
         repeated: {$ref: "#/components/schemas/Count", description: Records whose source offset was counted before.}

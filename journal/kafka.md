@@ -65,3 +65,6 @@ A gap needs a flag that outlasts restarts, and a way to end it. There is no stat
 The same reset decides a held partition. To tell that decision from the reset that may have caused the hold, `ship` first overwrites the offsets with a marker.
 
 The model needed a seam between the shipper and Kafka's clients, so it could not run on 0.5.0, where the reproductions with real brokers showed the bugs instead.
+Of nine faults that I then put into the new code, the model and the other tests first missed three: no floor at the site, no successor of the streams without an id, and a commit for another topic. Each now has a test.
+Three runs of 150 s with a real broker counted exactly, one for each of the eager, the cooperative and the `consumer` protocol. Each upgraded a running shipper of 0.5.0, and then drew from kills, pauses, truncations,
+added partitions, records of 6 MB, and restarts and discarded disks of the site.

@@ -65,6 +65,10 @@ public final class FakeSite implements AutoCloseable {
     private int maxBodySize = Integer.MAX_VALUE;
     private boolean isAvailable = true;
     private int dryRunCount;
+
+    /** Null, as for a site of release 0.5, until {@link #sealCut}. Afterwards {@link #batchEnds} has only the cuts. */
+    private Long cutWatermark;
+
     private final List<SenderReport> senderReports = new ArrayList<>();
 
     public URI getUrl() {
@@ -122,7 +126,16 @@ public final class FakeSite implements AutoCloseable {
         restart();
     }
 
+    /** Reports the current watermark. From the first call on, the cluster can keep only such watermarks of a lost log. */
+    public synchronized void sealCut() {
+        cutWatermark = (long) keys.size();
+        batchEnds.add(cutWatermark);
+    }
+
     public synchronized void restart() {
+        if (cutWatermark != null) {
+            cutWatermark = (long) keys.size();
+        }
         processId = UUID.randomUUID().toString();
     }
 
@@ -143,6 +156,7 @@ public final class FakeSite implements AutoCloseable {
         keys.addAll(backup.keys());
         latestRanges.putAll(backup.ranges());
         batchEnds.removeIf(end -> end > keys.size());
+        restart();
     }
 
     /** Loses the disk. The cluster keeps the counts of all but the last {@code lostBatchCount} batches with events. */
@@ -242,7 +256,7 @@ public final class FakeSite implements AutoCloseable {
             range = new SavedRange(start, end, keys.size() + 1L, (long) keys.size() + parsed.keys.size());
             keys.addAll(parsed.keys);
             latestRanges.put(streamId, range);
-            if (!parsed.keys.isEmpty()) {
+            if (!parsed.keys.isEmpty() && cutWatermark == null) {
                 batchEnds.add(range.watermark());
             }
         }
@@ -280,7 +294,7 @@ public final class FakeSite implements AutoCloseable {
         return parsed;
     }
 
-    private static void sendAck(
+    private void sendAck(
             HttpExchange exchange, Fault fault, long first, long watermark, boolean isDuplicate, ParsedBody parsed)
             throws IOException {
         if (fault == Fault.LOSE_ACK) {
@@ -297,7 +311,9 @@ public final class FakeSite implements AutoCloseable {
                             parsed.errors.size(),
                             parsed.errors,
                             parsed.rejectedByCause,
-                            0));
+                            0,
+                            Map.of(),
+                            cutWatermark));
         }
     }
 

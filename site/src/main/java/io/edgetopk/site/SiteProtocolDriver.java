@@ -45,6 +45,7 @@ final class SiteProtocolDriver implements LinkListener {
     private @Nullable MergeRequests mergeRequests;
     private Consumer<StoreTask.BuildCertificate> buildListener = task -> {};
     private boolean areReportsPaused;
+    private volatile long cutWatermark;
     private volatile Status status = new Status(Optional.empty(), null, false, null);
 
     /**
@@ -70,10 +71,16 @@ final class SiteProtocolDriver implements LinkListener {
         this.protocol = protocol;
         this.log = log;
         this.readers = readers;
-        tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs, readers::startRead);
+        tasks = new TaskRunner(protocol, log, SiteWriter::getNowMs, this::startRead);
+        cutWatermark = log.getWatermark();
         this.inbox = inbox;
         this.relay = relay;
         this.directLinks = directLinks;
+    }
+
+    /** Returns a bound on the watermarks that this process, or an earlier one, has reported. Thread-safe. */
+    long getCutWatermark() {
+        return cutWatermark;
     }
 
     void serveMergeRequests(MergeRequests requests) {
@@ -191,6 +198,14 @@ final class SiteProtocolDriver implements LinkListener {
                 link.hasTimedOut()
                         ? protocol.handleTimedOut(link.getId(), nowMs)
                         : protocol.handleDisconnected(link.getId(), nowMs));
+    }
+
+    /** A certificate starts in the same step in which its cut is sealed, so before the next batch is saved. */
+    private boolean startRead(StoreTask task) {
+        if (task instanceof StoreTask.BuildCertificate build) {
+            cutWatermark = Math.max(cutWatermark, build.cut().getCoverage().watermark());
+        }
+        return readers.startRead(task);
     }
 
     private void handleOutput(Output output) {

@@ -145,7 +145,14 @@ public final class SiteServer {
                         AccessScope.ANY,
                         request -> getMonitor().getStatus())
                 .addMonitoringRoutes(metrics, queue::getNotReadyReason);
-        new IngestApi(siteId, () -> getMonitor().getLogIdText(), queue, SiteWriter::getNowMs, metrics).register(router);
+        new IngestApi(
+                        siteId,
+                        () -> getMonitor().getLogIdText(),
+                        () -> getMonitor().driver().getCutWatermark(),
+                        queue,
+                        SiteWriter::getNowMs,
+                        metrics)
+                .register(router);
         new LocalRankingApi(localRankings).register(router);
         mirrorApi.register(router, metrics);
         new SenderApi(senderMonitor, this::getMonitor, () -> queue.submitSenders(senderMonitor))

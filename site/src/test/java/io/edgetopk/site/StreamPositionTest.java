@@ -2,6 +2,7 @@ package io.edgetopk.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,35 @@ final class StreamPositionTest extends SiteFixture {
         assertThat(postRange("2-4", "b\n").getCode()).isEqualTo("409 other_process");
         assertThat(readPosition().path("offset").asLong()).isEqualTo(2);
         assertThat(postRange("2-4", "b\n").json().path("watermark").asLong()).isEqualTo(2);
+    }
+
+    @Test
+    void cutWatermarkCoversEveryReportAndStaysWhileNoLeaderIsReachable() throws Exception {
+        startReadySite();
+        readPosition();
+        postRange("0-2", "a\n");
+        waitForRanking("a=1");
+        leader.close();
+        await().atMost(TIMEOUT).until(() -> !getStatus().has("leader"));
+
+        postRange("2-4", "b\n");
+        JsonNode ack = postRange("4-6", "c\n").json();
+
+        assertThat(ack.path("watermark").asLong()).isEqualTo(3);
+        assertThat(ack.path("cut_watermark").asLong()).isEqualTo(1);
+    }
+
+    @Test
+    void cutWatermarkCoversTheReportsOfEarlierProcesses() throws Exception {
+        startReadySite();
+        readPosition();
+        postRange("0-2", "a\n");
+        stopSite();
+        startReadySite();
+        readPosition();
+
+        assertThat(postRange("2-4", "b\n").json().path("cut_watermark").asLong())
+                .isPositive();
     }
 
     @Test

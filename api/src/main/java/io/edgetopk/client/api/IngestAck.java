@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response of {@code POST /v1/events}: the batch is saved at positions {@code first..watermark} of the site's log.
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param rejectedByCause the number of invalid records for each cause
  * @param timeMs the time that the site gave to events without one, in milliseconds since the epoch, or 0 if unknown
  * @param rankings what each ranking did with the valid records; empty if none has a problem with any of them
+ * @param cutWatermark for a stream's batch: the site has reported no later watermark to a coordinator. Release 0.5 omits it.
  */
 public record IngestAck(
         String site,
@@ -25,7 +27,8 @@ public record IngestAck(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordError> errors,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> rejectedByCause,
         long timeMs,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RankingOutcome> rankings) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RankingOutcome> rankings,
+        @Nullable Long cutWatermark) {
 
     public IngestAck {
         errors = errors == null ? List.of() : List.copyOf(errors);
@@ -43,7 +46,7 @@ public record IngestAck(
             List<RecordError> errors,
             Map<String, Integer> rejectedByCause,
             long timeMs) {
-        this(site, first, watermark, duplicate, rejected, errors, rejectedByCause, timeMs, Map.of());
+        this(site, first, watermark, duplicate, rejected, errors, rejectedByCause, timeMs, Map.of(), null);
     }
 
     public IngestAck(

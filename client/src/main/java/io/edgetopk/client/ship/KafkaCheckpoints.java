@@ -10,15 +10,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last acknowledgements of one partition by one log of a site. If that log is lost, and the cluster keeps its counts up to a watermark, they
+ * The last acknowledgements of one partition by one log of a site that a report can end at. If that log is lost, and the cluster keeps its counts up to a watermark, they
  * give the position that the partition had then. They are the metadata of the group's committed offset, so they follow the partition to any shipper.
  *
  * <p>Format: {@code LOG_ID FORMAT_HASH FLOOR HAS_GAP IDLE_WATERMARK}, then a {@code WATERMARK,POSITION} for each acknowledgement, oldest first, as
  * the differences from the previous one. Numbers have base 36. A semicolon instead of the comma marks {@link Checkpoint#followsUnknown}.
  */
 final class KafkaCheckpoints {
-    /** 12 s of a busy partition, against the 2 s by which a report can lag. The text stays below a broker's default limit of 4 KiB. */
-    static final int MAX_COUNT = 60;
+    /** One for each of the site's reports of two minutes, which it can send to a dead link. The text stays below a broker's default limit of 4 KiB. */
+    static final int MAX_COUNT = 120;
 
     private static final int RADIX = 36;
     private static final String NUMBER = "-?[0-9a-z]{1,12}";
@@ -159,6 +159,18 @@ final class KafkaCheckpoints {
             checkpoints.remove(0);
         }
         checkpoints.add(new Checkpoint(watermark, position, followsUnknown));
+    }
+
+    /**
+     * Adds the checkpoint of a batch. It replaces those after {@code cutWatermark}: no report has covered them, and a later one covers this batch
+     * too. So a site without a leader uses up no checkpoints.
+     */
+    void addBatch(long watermark, KafkaPosition position, long cutWatermark) {
+        boolean followsUnknown = false;
+        while (checkpoints.size() > 1 && getLast().watermark() > cutWatermark) {
+            followsUnknown |= checkpoints.remove(checkpoints.size() - 1).followsUnknown();
+        }
+        addCheckpoint(watermark, position, followsUnknown);
     }
 
     /** Notes a range without records, such as a transaction's marker. Consecutive ones share a checkpoint. */

@@ -9,6 +9,7 @@ import io.edgetopk.records.LogFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 
@@ -44,6 +45,7 @@ final class KafkaPartition {
     private long firstOffset;
     private int requestSize;
     private long watermark;
+    private long cutWatermark;
 
     KafkaPartition(TopicPartition id, String streamId, String processId, KafkaCheckpoints checkpoints) {
         this.id = id;
@@ -150,7 +152,7 @@ final class KafkaPartition {
         }
         long start = checkpoints.getResumePosition().value();
         if (sendBatch(site, streamId, start, readPosition.value(), createBatch(format), id.toString(), statistics)) {
-            checkpoints.addCheckpoint(watermark, readPosition, false);
+            checkpoints.addBatch(watermark, readPosition, cutWatermark);
             checkpoints.setFormat(format);
         }
         size = 0;
@@ -168,6 +170,7 @@ final class KafkaPartition {
             IngestAck ack =
                     site.sendRange(processId, stream, start, end, batch.format().toQuery(), body);
             watermark = ack.watermark();
+            cutWatermark = Objects.requireNonNullElse(ack.cutWatermark(), watermark);
             statistics.addAcknowledgedBatch(name, batch, ack);
             hasOnlyInvalidLines = false;
         } catch (ApiException e) {

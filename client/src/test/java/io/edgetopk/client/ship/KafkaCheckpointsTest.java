@@ -19,7 +19,7 @@ class KafkaCheckpointsTest {
 
     /** Acknowledgement n has watermark 100 n and offset FLOOR + 10 n. */
     @ParameterizedTest
-    @CsvSource({"3,0,500", "3,99,500", "3,100,510", "3,299,520", "3,300,530", "100,0,500", "100,4100,910"})
+    @CsvSource({"3,0,500", "3,99,500", "3,100,510", "3,299,520", "3,300,530", "160,0,500", "160,4100,910"})
     void newLogResumesAfterTheRecordsThatTheClusterKeepsOfTheLostOne(
             int ackCount, long keptWatermark, long expectedOffset) {
         assertThat(continueAt(createCheckpoints(ackCount), "0b", keptWatermark, 0)
@@ -29,10 +29,10 @@ class KafkaCheckpointsTest {
         assertThat(notices).isEmpty();
     }
 
-    /** Asserts the symptom of a known issue: the checkpoints cover only the last 12 s. */
+    /** Asserts the symptom of a known issue: the checkpoints cover only the site's last 120 reports, also if none has arrived. */
     @Test
     void knownBugKeptWatermarkBeforeTheOldestCheckpointLeavesAGapWithANotice() {
-        assertThat(continueAt(createCheckpoints(100), "0b", 4099, 0)
+        assertThat(continueAt(createCheckpoints(160), "0b", 4099, 0)
                         .getResumePosition()
                         .value())
                 .isEqualTo(910);

@@ -64,6 +64,9 @@ class KafkaModelTest {
     /** Whether checkpoints of the site's current log have been deleted. */
     private boolean hasDeletedCheckpoints;
 
+    /** Whether the site tells which watermarks it has reported, which release 0.5 does not. */
+    private boolean sealsCuts;
+
     private boolean canLackCheckpoint;
     private boolean isLogUnopened;
 
@@ -101,9 +104,13 @@ class KafkaModelTest {
         };
         system.site.setMaxBodySize(random.nextInt(3) == 0 ? 9000 : Integer.MAX_VALUE);
         system.startsAtEnd = random.nextBoolean();
+        sealsCuts = random.nextBoolean();
         List<String> oldKeys = system.produceKeys(0, 10, State.COMMITTED);
         kafka.logs.get(0).startOffset = random.nextInt(3);
         forbiddenKeys.addAll(oldKeys.subList(0, system.startsAtEnd ? 10 : kafka.logs.get(0).startOffset));
+        if (sealsCuts) {
+            system.site.sealCut();
+        }
         system.startShipper();
         while (random.nextBoolean() || kafka.committed.isEmpty()) {
             system.produceKeys(random.nextInt(2), 2, State.COMMITTED);
@@ -282,6 +289,10 @@ class KafkaModelTest {
     }
 
     private void runShipper(ShipperProcess process) throws IOException {
+        if (sealsCuts && random.nextInt(4) == 0) {
+            history.add("cut");
+            system.site.sealCut();
+        }
         history.add("step " + system.processes.indexOf(process));
         int keyCount = system.site.getKeys().size();
         hasLostAck = false;

@@ -66,6 +66,71 @@ class KafkaShipperTest {
         assertThat(system.notices).singleElement().asString().contains("access-0", "before offset 9", "not sent again");
     }
 
+    @Test
+    void lostLogGetsEveryRecordOfAnOutageOfAnyLength() throws IOException {
+        produceKeys(0, 3);
+        assertComplete();
+        system.site.sealCut();
+        for (int batch = 0; batch < 2 * KafkaCheckpoints.MAX_COUNT; batch++) {
+            produceKeys(batch % 5 == 0 ? 1 : 0, 1);
+            system.runRounds(1);
+        }
+
+        system.site.resetLog(0);
+
+        assertComplete();
+    }
+
+    @Test
+    void discardedLogRestartsAtItsFloorAfterAResetOfTheOffsets() throws IOException {
+        system.startsAtEnd = true;
+        system.produceKeys(0, 3, State.COMMITTED);
+        assertComplete();
+        produceKeys(0, 3);
+        assertComplete();
+        system.stopShippers();
+        kafka.resetOffsets(0);
+        assertComplete();
+
+        system.site.resetLog(Integer.MAX_VALUE);
+
+        assertComplete();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheFirstTopicWithAnIdContinuesTheStreamsWithoutOne(boolean isStopped) throws IOException {
+        kafka.topicId = Uuid.ZERO_UUID;
+        produceKeys(0, 3);
+        assertComplete();
+        if (isStopped) {
+            system.stopShippers();
+        }
+        kafka.assignTopicId();
+        produceKeys(0, 3);
+        assertComplete();
+
+        system.stopShippers();
+        kafka.createTopic(2);
+        produceKeys(0, 10);
+        assertComplete();
+    }
+
+    @Test
+    void ignoresACommitThatWasMeantForTheTopicsPredecessor() throws IOException {
+        system.startsAtEnd = true;
+        system.produceKeys(0, 5, State.COMMITTED);
+        assertComplete();
+        system.stopShippers();
+        Map<TopicPartition, OffsetAndMetadata> lateCommits = Map.copyOf(kafka.committed);
+
+        kafka.createTopic(2);
+        kafka.committed.putAll(lateCommits);
+        produceKeys(0, 10);
+
+        assertComplete();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void holdsATopicThatALostLogCanHaveUntilAnOperatorSetsItsOffsets(boolean isGroupDeleted) throws IOException {

@@ -34,13 +34,21 @@ public final class IngestApi {
 
     private final String siteId;
     private final Supplier<String> logId;
+    private final LongSupplier cutWatermark;
     private final BatchSink sink;
     private final StreamApi streams;
     private final BatchSubmitter submitter;
 
+    /** {@code cutWatermark} bounds the watermarks that the site has reported. It must rise before a later batch is saved. */
     public IngestApi(
-            String siteId, Supplier<String> logId, BatchSink sink, LongSupplier monotonicClockMs, Metrics metrics) {
+            String siteId,
+            Supplier<String> logId,
+            LongSupplier cutWatermark,
+            BatchSink sink,
+            LongSupplier monotonicClockMs,
+            Metrics metrics) {
         this.logId = logId;
+        this.cutWatermark = cutWatermark;
         this.siteId = siteId;
         this.sink = sink;
         streams = new StreamApi(siteId, logId, sink, monotonicClockMs);
@@ -62,12 +70,13 @@ public final class IngestApi {
     private CompletionStage<Response> saveEvents(Request request) {
         checkLogId(request);
         IngestOptions options = IngestOptions.fromRequest(request);
+        boolean isStream = request.getHeader("Stream-Id").isPresent();
         return submitter
                 .submitBody(request, options, active -> new Body(request.getBody(), false))
                 .thenCompose(outcome -> outcome.saved() == null && isDestinationTest(request.getBody())
                         ? submitter.submitBody(request, options, active -> new Body(ByteBuffer.allocate(0), false))
                         : CompletableFuture.completedFuture(outcome))
-                .thenApply(this::createAck);
+                .thenApply(outcome -> createAck(outcome, isStream));
     }
 
     private static boolean isDestinationTest(ByteBuffer body) {
@@ -88,7 +97,7 @@ public final class IngestApi {
         });
     }
 
-    private Response createAck(Outcome outcome) {
+    private Response createAck(Outcome outcome, boolean isStream) {
         AppendResult.Saved saved = outcome.saved();
         return Response.ofJson(saved == null ? 400 : 200, json -> {
             json.writeStartObject();
@@ -102,6 +111,9 @@ public final class IngestApi {
                 json.writeNumberField("first", saved.first());
                 json.writeNumberField("watermark", saved.watermark());
                 json.writeBooleanField("duplicate", saved.duplicate());
+                if (isStream) {
+                    json.writeNumberField("cut_watermark", cutWatermark.getAsLong());
+                }
                 if (saved.timeMs() > 0) {
                     json.writeNumberField("time_ms", saved.timeMs());
                 }

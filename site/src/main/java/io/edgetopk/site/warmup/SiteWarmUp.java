@@ -98,7 +98,7 @@ public final class SiteWarmUp implements BatchSink {
 
     private void postBatches(List<RankingCatalog.Entry> rankings, BooleanSupplier isCancelled) throws IOException {
         var router = new Router();
-        new IngestApi("warm-up", () -> "", this, () -> 0, new Metrics()).register(router);
+        new IngestApi("warm-up", () -> "", () -> 0, this, () -> 0, new Metrics()).register(router);
         HttpLimits limits = HttpLimits.DEFAULT.withBodyLimits(IngestApi.MAX_BODY_BYTES, IngestApi.MAX_BODY_BYTES);
         try (var connection = new InMemoryConnection(router, limits)) {
             for (int sequence = 1; sequence <= BATCH_COUNT && !isCancelled.getAsBoolean(); sequence++) {

@@ -64,7 +64,7 @@ class ProjectionTest implements BatchSink {
                 new MemoryDisk(), StoreSettings.forMemoryLimit(64 << 20), Runnable::run, new SplittableRandom(1));
         var router = new Router();
         var metrics = new Metrics();
-        new IngestApi("s1", () -> "log", this, () -> 0, metrics).register(router);
+        new IngestApi("s1", () -> "log", () -> 0, this, () -> 0, metrics).register(router);
         var listener = HttpServer.start(
                 loops,
                 HttpSettings.createPlain(Addresses.parse("127.0.0.1:0"))
