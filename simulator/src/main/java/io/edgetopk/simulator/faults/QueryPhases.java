@@ -25,10 +25,12 @@ import io.edgetopk.simulator.check.PromiseViolation;
 import io.edgetopk.simulator.check.QueryChecker;
 import io.edgetopk.simulator.cluster.CoordinatorNode;
 import io.edgetopk.simulator.core.Clock;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -232,12 +234,15 @@ final class QueryPhases {
                         .toList();
     }
 
+    /** The start of a query can still be on its way to the log, so each is cancelled when it first appears. */
     private void cancelQueries(Liveness liveness) {
-        listRunningIds().forEach(queryId -> submitCommand(QueryCommand.ofCancel(queryId)));
-        liveness.waitUntil(
-                "the end of all queries",
-                Liveness.RECOVERY_TIMEOUT_US,
-                () -> listRunningIds().isEmpty());
+        Set<String> cancelledIds = new HashSet<>();
+        liveness.waitUntil("the end of all queries", Liveness.RECOVERY_TIMEOUT_US, () -> {
+            listRunningIds().stream()
+                    .filter(cancelledIds::add)
+                    .forEach(queryId -> submitCommand(QueryCommand.ofCancel(queryId)));
+            return listRunningIds().isEmpty();
+        });
     }
 
     /** It also does what the leader's {@code QueryMaintenance} does. */

@@ -54,6 +54,19 @@ final class SimulationTest {
         checkSeeds(6639, 1);
     }
 
+    @ParameterizedTest
+    @Tag("system")
+    @ValueSource(ints = {4394, 7618})
+    void backfillEndsAtASiteThatSpillsWithoutAPause(int seed) {
+        checkSeeds(seed, 1);
+    }
+
+    @Test
+    @Tag("system")
+    void everyPromiseHoldsOnLinksWithShortQueues() {
+        checkSeeds(1, 100, "--short-queues");
+    }
+
     /** At a low limit on entries, a site whose NAT has dropped its links connects 7 s or more after a rebuild. */
     @ParameterizedTest
     @Tag("system")

@@ -18,6 +18,9 @@ final class SpillPolicy {
     /** The fraction that the old table may still take while the spill is planned. */
     private static final double PLAN_ALLOWANCE = 0.25;
 
+    /** A backfill may take this part of those allowances. Batches have the rest, however fast it reads. */
+    private static final double BACKFILL_SHARE = 0.25;
+
     /** The tables also spill when this fraction of the keys is in no ranking any more, which is how those leave. */
     private static final double DEAD_KEY_FRACTION = 0.25;
 
@@ -79,9 +82,11 @@ final class SpillPolicy {
         minAvailablePageBytes = Math.min(minAvailablePageBytes, settings.getAvailablePageBytes());
     }
 
-    /** Returns true from the time that the tables are full until their spill has ended. */
-    boolean isSpillPending() {
-        return isFull() || counts.hasFrozenTables();
+    /** Each spill starts a new allowance, so a backfill advances also while one spill follows another. */
+    boolean allowsBackfillStep(OptionalDouble progress) {
+        return !(isFull() || counts.hasFrozenTables())
+                || (!exceedsAllowance(progress, BACKFILL_SHARE)
+                        && counts.getHeapBytes() < (1 + BACKFILL_SHARE) * MAX_DELTA_BYTES);
     }
 
     boolean isPlanning() {
@@ -111,15 +116,16 @@ final class SpillPolicy {
 
     /** Pacing the new table by the spill's progress turns one long wait at the memory limit into many short ones. */
     boolean isAheadOfSpill(OptionalDouble progress) {
-        if (progress.isEmpty() && planTask == null) {
-            return false;
-        }
+        return (progress.isPresent() || planTask != null) && exceedsAllowance(progress, 1);
+    }
+
+    private boolean exceedsAllowance(OptionalDouble progress, double share) {
         double allowance = progress.isEmpty()
                 ? PLAN_ALLOWANCE
                 : FIRST_SPILL_ALLOWANCE + (LAST_SPILL_ALLOWANCE - FIRST_SPILL_ALLOWANCE) * progress.getAsDouble();
         long startBytes =
                 progress.isPresent() ? counts.getUsedBytesAtSpill() : Math.max(usedBytesAtPlan, getSpillBytes());
-        return counts.getUsedBytes() - startBytes > allowance * (getTableBytes() - startBytes);
+        return counts.getUsedBytes() - startBytes > share * allowance * (getTableBytes() - startBytes);
     }
 
     /**

@@ -60,7 +60,8 @@ final class StoreMaintenance {
 
     /** Returns true if counts can be added without taking the memory that batches need during a spill. */
     boolean hasSpareCapacity() {
-        return hasCapacity() && !spillPolicy.isSpillPending();
+        return hasCapacity()
+                && spillPolicy.allowsBackfillStep(logged.getSnapshotter().getSpillProgress());
     }
 
     boolean isAtMemoryLimit() {

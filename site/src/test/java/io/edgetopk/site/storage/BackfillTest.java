@@ -334,27 +334,30 @@ final class BackfillTest {
         assertThat(checkCut(NOW_MS - 60_000).getEventCounts()).isEqualTo(new EventCounts(1, 0, 0));
     }
 
-    /** Asserts the symptom of a known issue: no step runs during a spill, and this site starts one whenever the last has ended. */
+    /** This site starts a spill whenever the last has ended. Its period is reported only after the backfill. */
     @Test
-    void knownBugPeriodWaitsForTheBackfillOfABusySite() {
+    void backfillOfAPeriodEndsWhileOneSpillFollowsAnother() {
         commitSeconds(0, 100);
         createRanking(Map.of("window", "hour"));
         sealCut(START_MS);
 
-        for (int round = 0; round < 50; round++) {
+        for (int round = 0; round < 500 && fixture.store.isBackfilling(); round++) {
             fixture.commitGroup(createBatch(
                     START_MS + 3_700_000,
                     StoreFixture.createRandomKeys(round, 100, 8).stream()
                             .map(key -> new Row(START_MS + 3_700_000, List.of(key)))
                             .toList()));
-            assertThat(fixture.store.appendBackfillStep(() -> false, () -> {})).isFalse();
+            if (fixture.store.appendBackfillStep(() -> false, () -> {})) {
+                fixture.store.commit();
+            }
             fixture.finishTasks();
         }
 
         int closingId = catalog.findClosingEntry(NAME).orElseThrow().id();
-        assertThat(fixture.store.getWatermark()).isEqualTo(10_000);
-        assertThat(fixture.store.sealCut(closingId, START_MS).getCoverage().windowStartMs())
-                .isZero();
+        assertThat(fixture.store.isBackfilling()).isFalse();
+        Coverage period = fixture.store.sealCut(closingId, START_MS).getCoverage();
+        assertThat(period.windowStartMs()).isEqualTo(START_MS);
+        assertThat(period.first()).isEqualTo(1);
     }
 
     private void createRanking(Map<String, ?> fields) {
