@@ -59,6 +59,22 @@ class EntryLimitTest {
         assertThat(small.getAnswer().blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
     }
 
+    /** Asserts the symptom of a known issue. Borders of 0 would prove this ranking within the limit. */
+    @Test
+    void knownBugRankingStaysBlockedWhileItsKeysFillItsShareExactly() {
+        TestCluster small = new TestCluster(2, new CoordinatorSettings(5, false, 6));
+        for (int second = 0; second < 10; second++) {
+            for (int index = 0; index < 3; index++) {
+                for (TestSite site : small.sites) {
+                    site.add(site.id + index, 10 + index);
+                }
+            }
+            small.runFor(1000);
+        }
+
+        assertThat(small.getAnswer().blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
+    }
+
     @Test
     void entriesOfLostSitesCountAgainstLimit() {
         List<TestSite> lostSites = List.copyOf(cluster.sites.subList(0, 2));
