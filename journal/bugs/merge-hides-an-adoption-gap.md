@@ -6,9 +6,9 @@
 
 **Cause.** A gap was shown only below the site's `first`, which is 1 in an empty certificate. Only a backfill had a gap above the watermark.
 
-**Fix.** If the merged directory lacks the ranking, its positions after the site's certified watermark at the creation are a gap, until the window has passed the merge.
-After a rebuild a window has no such watermark, so the gap starts at 1 if the site ended after the creation.
+**Fix.** A merge carries the time of the log's latest event. If that can follow the creation and the directory lacks the ranking, the positions after the site's
+certified watermark at the creation are a gap, until the window has passed that event. After a rebuild a window has no such watermark, so the gap starts at 1.
 
-**Cost.** Events that the site saved before the creation and never reported are flagged too, because the merge does not carry their times.
+**A wrong first fix** had no such time, and flagged every unreported event. A second model then showed that the merge of any crashed site made all later rankings incomplete for good.
 
 **Test.** `AdoptionGapTest.siteThatIsMergedBeforeItsAdoptionHasAGap`.

@@ -8,6 +8,8 @@ import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
 import io.edgetopk.protocol.coordinator.period.PeriodUpdate;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
+import io.edgetopk.protocol.ranking.LogSummary;
+import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingDefinition;
 import io.edgetopk.protocol.ranking.Window;
 import java.util.List;
@@ -83,15 +85,27 @@ class AdoptionGapTest {
         cutOffSite();
         createRanking(Map.of("window", window));
         site.add("missed", missedCount);
-        mergeSiteWithoutRanking();
+        mergeSiteWithoutRanking(getTimeMs());
 
         assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsExactly(expected, NO_GAP);
     }
 
     @Test
+    void unreportedEventsFromBeforeTheCreationAreNoGapOfAMergedSite() {
+        cutOffSite();
+        site.add("unreported", 50);
+        long latestTimeMs = getTimeMs();
+        cluster.runFor(10_000);
+        createRanking(Map.of());
+        mergeSiteWithoutRanking(latestTimeMs);
+
+        assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsOnly(NO_GAP);
+    }
+
+    @Test
     void siteThatWasMergedBeforeTheCreationHasNoGap() {
         cutOffSite();
-        mergeSiteWithoutRanking();
+        mergeSiteWithoutRanking(getTimeMs());
         createRanking(Map.of());
 
         assertThat(getAnswer().sites()).extracting(Answer.Site::gapFirst).containsOnly(NO_GAP);
@@ -228,9 +242,18 @@ class AdoptionGapTest {
         return cluster.coordinator.getRankings().get("late").backfill().incompleteSiteCount();
     }
 
-    private void mergeSiteWithoutRanking() {
+    private long getTimeMs() {
+        return TestCluster.START_EPOCH_MS + cluster.getNowMs();
+    }
+
+    private void mergeSiteWithoutRanking(long latestTimeMs) {
         TestSite receiver = cluster.sites.get(1);
-        cluster.askForMerge(receiver, site.createMergeSource(), /* isCommitted= */ false);
+        MergeSource source = site.createMergeSource();
+        var log = new LogSummary(site.logId, site.getWatermark(), source.log().rankings(), latestTimeMs);
+        cluster.askForMerge(
+                receiver,
+                new MergeSource(log, source.endWatermarks(), source.nestedLogIds(), site.id),
+                /* isCommitted= */ false);
         receiver.mergedSites.add(site);
         receiver.unmergedRankingNames.add("late");
         cluster.runFor(5000);

@@ -136,6 +136,21 @@ class QueryLifecycleTest {
     }
 
     @Test
+    void offsetsFromASlowFormerLeaderDoNotDateACreation() {
+        runWithMaintenance(8000);
+        cluster.leaderEpochOffsetMs = -7_200_000;
+        runWithMaintenance(8000);
+        cluster.leaderEpochOffsetMs = 0;
+        cluster.failOver();
+        cluster.commit(Commands.createBarrier());
+
+        putRanking("incident", Map.of());
+
+        assertThat(cluster.coordinator.getRankings().get("incident").createdAtMs())
+                .isEqualTo(TestCluster.START_EPOCH_MS + cluster.getNowMs());
+    }
+
+    @Test
     void stepOfTheLeadersClockDeletesNoRanking() {
         putRanking("incident", Map.of("ttl", "1h"));
         runWithMaintenance(10_000);

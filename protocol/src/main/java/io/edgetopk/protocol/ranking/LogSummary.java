@@ -9,8 +9,15 @@ import java.util.TreeMap;
  * What answers state about a merged log besides its counts.
  *
  * @param rankings by {@link RankingCatalog.Entry#getCountsId()}, those that the merge moves
+ * @param latestTimeMs no event of the log is later. It is {@link #UNKNOWN_TIME} for a merge of release 0.5 or older.
  */
-public record LogSummary(long logId, long watermark, SortedMap<Integer, Ranking> rankings) {
+public record LogSummary(long logId, long watermark, SortedMap<Integer, Ranking> rankings, long latestTimeMs) {
+    public static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
+    public LogSummary(long logId, long watermark, SortedMap<Integer, Ranking> rankings) {
+        this(logId, watermark, rankings, UNKNOWN_TIME);
+    }
+
     /** {@code closedWatermarks} has, by the start of each closing period that has had a late event, the watermark before it. */
     public record Ranking(EventCounts eventCounts, SortedMap<Long, Long> closedWatermarks) {
         /** Stands for a ranking that a site of release 0.3 has received. */
@@ -20,6 +27,7 @@ public record LogSummary(long logId, long watermark, SortedMap<Integer, Ranking>
     public void write(BitWriter writer) {
         writer.writeLong(logId);
         writer.writeUnsigned(watermark);
+        writer.writeLong(latestTimeMs);
         writer.writeList(rankings.entrySet(), ranking -> {
             writer.writeBits(ranking.getKey(), Integer.SIZE - 1);
             ranking.getValue().eventCounts().write(writer);
@@ -28,7 +36,11 @@ public record LogSummary(long logId, long watermark, SortedMap<Integer, Ranking>
     }
 
     public static LogSummary read(BitReader reader) {
-        var summary = new LogSummary(reader.readLong(), reader.readUnsigned(), new TreeMap<>());
+        var summary = new LogSummary(
+                reader.readLong(),
+                reader.readUnsigned(),
+                new TreeMap<>(),
+                reader.getFormatVersion() >= 6 ? reader.readLong() : UNKNOWN_TIME);
         for (int remaining = reader.readInt("ranking count"); remaining > 0; remaining--) {
             summary.rankings.put(
                     (int) reader.readBits(Integer.SIZE - 1),

@@ -66,14 +66,12 @@ final class ClusterClock {
 
     /**
      * Returns the time of a creation in the {@code next} entry. It is the leader's unless that is behind: an early time would
-     * shorten a time to live, and claim events from before the creation.
+     * shorten a time to live, and claim events from before the creation. The sites' offsets take no part while
+     * the time is unknown, because they can refer to the previous leader's clock.
      */
-    long getCreationTimeMs(Stamp next, Collection<SiteRecord> sites) {
+    long getCreationTimeMs(Stamp next) {
         long elapsedMs = next.term() == stamp.term() ? next.monotonicMs() - stamp.monotonicMs() : 0;
         long otherMs = timeMs.orElse(0) + elapsedMs;
-        if (!isKnown && next.term() == stamp.term()) {
-            otherMs = Math.max(otherMs, getLatestTimeMs(sites) + elapsedMs);
-        }
         return otherMs > next.epochMs() + TOLERANCE_MS ? otherMs : next.epochMs();
     }
 

@@ -4,6 +4,7 @@ import io.edgetopk.protocol.ClockOffsets;
 import io.edgetopk.protocol.certificate.Coverage;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
+import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import java.util.Collection;
 import java.util.List;
@@ -109,14 +110,24 @@ public final class LateAdoptions {
                 && !site.merge.log().rankings().containsKey(ranking.getCountsId())) {
             Adoption adoption = adoptions.get(site.id);
             long first = adoption == null ? 1 : adoption.gapFirst();
-            // A rebuild loses the adoptions of a window, so only the times show whether the site outlasted the
-            // creation.
-            boolean hasOutlastedCreation = adoption != null || site.endedAtMs > ranking.createdAtMs();
-            if (hasOutlastedCreation && first <= site.merge.log().watermark()) {
-                return Gap.createUnreported(first, site.endedAtMs);
+            LogSummary log = site.merge.log();
+            if (first <= log.watermark() && mayFollowCreation(site, log, adoption != null)) {
+                return Gap.createUnreported(
+                        first, log.latestTimeMs() == LogSummary.UNKNOWN_TIME ? site.endedAtMs : log.latestTimeMs());
             }
         }
         return findGap(site.id, coverage);
+    }
+
+    /** {@code wasExpected} is false if the site was merged before the creation, or if a rebuild has lost that knowledge. */
+    private boolean mayFollowCreation(SiteRecord site, LogSummary log, boolean wasExpected) {
+        boolean hasEndedLater = site.endedAtMs > ranking.createdAtMs();
+        if (log.latestTimeMs() == LogSummary.UNKNOWN_TIME) {
+            return wasExpected && hasEndedLater;
+        }
+        return wasExpected
+                ? log.latestTimeMs() >= getEarliestCreationMs()
+                : hasEndedLater && log.latestTimeMs() >= ranking.createdAtMs();
     }
 
     /** Returns the gap of the site whose latest certificate has {@code coverage}. */

@@ -140,7 +140,11 @@ public final class MergeRegistry {
                         rankings.catalog.findClosingEntry(listing.entry().name()).stream())
                 .forEach(entry -> moved.putIfAbsent(entry.getCountsId(), LogSummary.Ranking.UNKNOWN));
         long watermark = known == null ? listing.log().watermark() : known.log().watermark();
-        var log = new LogSummary(logId, watermark, moved);
+        var log = new LogSummary(
+                logId,
+                watermark,
+                moved,
+                known == null ? LogSummary.UNKNOWN_TIME : known.log().latestTimeMs());
         sites.setMerge(
                 site,
                 known != null && hasReceiver

@@ -453,7 +453,7 @@ public final class ReplicatedState {
     }
 
     private @Nullable String applyCatalogChange(Command command, Stamp stamp) {
-        long createdAtMs = entryFormatVersion < 6 ? stamp.epochMs() : clock.getCreationTimeMs(stamp, sites.getAll());
+        long createdAtMs = entryFormatVersion < 6 ? stamp.epochMs() : clock.getCreationTimeMs(stamp);
         if (clusterId == 0) {
             return NOT_INITIALIZED;
         } else if (rollbackCheck.isWithholding()) {
