@@ -1339,7 +1339,7 @@ components:
               watermark: {$ref: "#/components/schemas/Count"}
               gaps:
                 type: array
-                description: Positions that are not counted, and may have records of the interval.
+                description: Positions that are not counted, and may have records of the interval. An empty range marks counted records whose times may be wrong.
                 items:
                   type: object
                   required: [first, last]

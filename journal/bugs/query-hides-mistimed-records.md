@@ -4,13 +4,13 @@ Found by a model testing 0.5.0. A site started with a clock 45 s ahead, and save
 
 **Cause.** The log knew that those positions were mistimed, but only backfills read that. A scan trusted every block's times.
 
-**Fix.** `MistimedRecords` keeps, for each correction, the positions and a range that has both their given and their true times. A query with a bound inside that range has their blocks as a gap.
-One that contains the whole range counts them, and one outside it ignores them. The records cannot be dated again: a block does not say which of them had a time of their own.
+**Fix.** `MistimedRecords` keeps, for each correction, the positions, a range that has both their given and their true times, and the largest error. A block within that error of a query's bound is doubtful.
+Outside the interval it is a gap. Inside it is counted by its times, and an empty gap flags the answer. The records cannot be dated again: a block does not say which of them had a time of their own.
 
-**Wrong guess.** The first version took position 1 as the start of an earlier process's unchecked records, and narrowed that by each block's latest time. An existing test showed that this
-left out the last checked block. The log now marks where unchecked times begin.
+**Wrong guesses.** The first version left out every block of a range that a bound divided. A model testing it found that a clock 4 s ahead then emptied all queries of that process's records, and that one correction
+of 0.5.0, which logs no start of the range, emptied every earlier interval. It also took position 1 as the start of an earlier process's unchecked records. The log now marks where those begin.
 
-**Cost.** Two record types in the site's format 5. A block is left out whole, which can include a second of later records. The records of a process that ended before any leader had checked its clock
-count as mistimed, as they do in windows, so a query with a bound among them is `degraded` even if that clock was right.
+**Cost.** Two record types in the site's format 5. The records of a process that ended before any leader had checked its clock have an unknown error, as have those before a correction of 0.5.0. A query with a
+bound among them is `degraded` even if the clock was right.
 
-**Tests.** `RetainedRecordsTest.queryThatDividesMistimedRecordsHasTheirPositionsAsAGap`. The simulator's `QueryChecker` skipped mistimed events, and now requires a gap for each that has crossed a bound.
+**Tests.** `RetainedRecordsTest.queryThatDividesMistimedRecordsHasTheirPositionsAsAGap`, `smallClockErrorFlagsOnlyAQueryWithABoundNearARecordAndDropsNone` and `recordsOfAProcessWhoseClockWasNeverCheckedAreCountedAndFlagged`. The simulator's `QueryChecker` skipped mistimed events, and now requires a gap at a site if one has crossed a bound.

@@ -13,9 +13,9 @@ The opposite mistake was found by reading. A segment that a slow clock had dated
 bound on its true time.
 
 **Options that lost.** Deleting nothing without a checked time keeps records for ever at a site whose clock stays wrong, and lets windows fill the disk after a restart in a long outage. So records also
-expire once the event time has been steady for a retention, and windows continue from the log's last checked time. Windows cannot use the first rule: a start that a fast clock has set never moves back.
+expire once the event time has been steady for a retention, and both continue from the log's last checked time. Windows cannot use the first rule: a start that a fast clock has set never moves back.
 
-**Cost.** A site that starts without a leader keeps its earlier records for up to one more retention. Its own windows are `degraded` until it has reached one, even if its clock is right.
+**Cost.** A site that starts without a leader keeps its earlier records longer by its downtime, and by at most a retention. No fix is possible: its state equals that of a short restart with a fast clock. Its own windows are `degraded` until it has reached one, even if its clock is right.
 
 **Tests.** `EventClockTest.oneWrongClockExpiresNothingEarlyAndEverythingInTheEnd`, `RetainedRecordsTest.uncheckedClockDeletesOnlyWhatIsOldByTheMonotonicClock`, `WindowExpiryTest` and
 `LocalRankingTest.windowIsDegradedAfterARestartWithoutACoordinator`. The simulator expires records by `SiteTime`, but does not run `WindowExpiry`.

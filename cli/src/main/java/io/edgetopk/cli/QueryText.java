@@ -57,7 +57,7 @@ public final class QueryText {
         addSites(
                 warnings,
                 answer,
-                "The answer lacks records that sites have not retained",
+                "The answer lacks records that sites have not retained, or has doubtful times",
                 site -> !site.gaps().isEmpty());
         addSites(
                 warnings,

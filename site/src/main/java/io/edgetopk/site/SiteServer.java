@@ -237,7 +237,7 @@ public final class SiteServer {
         driver.serveMergeRequests(mergeRequests);
         links.serveBackups(
                 new BackupService(settings.dataDirectory(), settings.protocol().linkBytesPerSecond(), store, driver));
-        var expiry = new WindowExpiry(store, driver::usesCuts, SiteWriter.getNowMs());
+        var expiry = new WindowExpiry(store, driver::usesCuts);
         var writer = new SiteWriter(store, committer, queue, driver, expiry, senderSaver, localRankings, wakeup);
         var started = new SiteStatusReader(siteId, store.getLogId(), queue, writer, driver, wan);
         started.registerMetrics(metrics);

@@ -19,17 +19,12 @@ final class WindowExpiry {
     private final SiteStore store;
     private final BooleanSupplier isCutInUse;
 
-    /** The latest time that earlier processes have found passed, minus the monotonic clock at the start. The downtime is unknown. */
-    private final long loggedOffsetMs;
-
-    private long nextAdvanceMs;
+    private long nextAdvanceMs = Long.MIN_VALUE;
 
     /** {@code isCutInUse} returns true while the site has a leader or reads a cut, which an expiry would invalidate. */
-    WindowExpiry(SiteStore store, BooleanSupplier isCutInUse, long nowMs) {
+    WindowExpiry(SiteStore store, BooleanSupplier isCutInUse) {
         this.store = store;
         this.isCutInUse = isCutInUse;
-        loggedOffsetMs = store.getPassedTimeMs() - nowMs;
-        nextAdvanceMs = nowMs;
     }
 
     /** Call it in each iteration of the writer, before a group is appended. */
@@ -44,7 +39,7 @@ final class WindowExpiry {
                 .orElse(List.of())) {
             Window window = entry.definition().window();
             if (!window.isAllTime()) {
-                startsMsById.put(entry.id(), time.getWindowStartMs(window, nowMs + loggedOffsetMs));
+                startsMsById.put(entry.id(), time.getWindowStartMs(window, store.getLoggedTimeMs()));
             }
         }
         store.advanceWindows(startsMsById);

@@ -29,15 +29,12 @@ final class WindowExpiryTest {
     private static final long HOUR_MS = 3_600_000;
     private static final Window WINDOW = new Window.Sliding(10_000, 1000);
 
+    private final MemoryDisk disk = new MemoryDisk();
     private SiteStore store;
 
     @BeforeEach
     void openStore() throws IOException {
-        store = SiteStore.open(
-                new MemoryDisk(),
-                StoreFixture.createSettings(1000, 1, 1 << 20),
-                Runnable::run,
-                new SplittableRandom(1));
+        store = openStoreOnDisk();
         var entry = new RankingCatalog.Entry(1, "hot", new RankingDefinition(RecordProjection.KEY, WINDOW, 100, false));
         store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(1, List.of(entry), false)));
         assertThat(store.sealCut(1, WINDOW.getStartMs(START_MS)).getCount(Key.of("a")))
@@ -46,7 +43,7 @@ final class WindowExpiryTest {
 
     @Test
     void windowWithoutALeaderStaysSmallAndExact() {
-        var expiry = new WindowExpiry(store, () -> false, 0);
+        var expiry = new WindowExpiry(store, () -> false);
         for (int second = 0; second <= 300; second++) {
             expiry.advanceWindows(StoreFixture.createAgreedTime(START_MS + 1000L * second), 1000L * second);
             List<String> keys = new ArrayList<>(StoreFixture.createKeys(second + "/", 200));
@@ -74,7 +71,7 @@ final class WindowExpiryTest {
                 new RankingCatalog.Entry(2, "hourly", new RankingDefinition(RecordProjection.KEY, hour, 100, false));
         store.saveRegistrationAndSync(new Registration(1, 1, false, 1, new RankingCatalog(2, List.of(entry), false)));
         store.sealCut(2, START_MS);
-        var expiry = new WindowExpiry(store, () -> false, 0);
+        var expiry = new WindowExpiry(store, () -> false);
 
         expiry.advanceWindows(StoreFixture.createAgreedTime(START_MS + HOUR_MS + 9000), 0);
         assertThat(store.getWindowStarts()).isEqualTo(Map.of(2, START_MS));
@@ -83,8 +80,10 @@ final class WindowExpiryTest {
     }
 
     @Test
-    void uncheckedClockMovesAWindowOnlyByTheUptime() {
-        var expiry = new WindowExpiry(store, () -> false, 5000);
+    void uncheckedClockMovesAWindowOnlyByTheUptime() throws IOException {
+        store.close();
+        store = openStoreOnDisk();
+        var expiry = new WindowExpiry(store, () -> false);
 
         expiry.advanceWindows(new SiteTime(START_MS + HOUR_MS, OptionalLong.empty(), false, 60_000), 65_000);
 
@@ -93,9 +92,14 @@ final class WindowExpiryTest {
 
     @Test
     void cutInUseKeepsItsWindow() {
-        var expiry = new WindowExpiry(store, () -> true, 0);
+        var expiry = new WindowExpiry(store, () -> true);
         expiry.advanceWindows(StoreFixture.createAgreedTime(START_MS + 300_000), 300_000);
 
         assertThat(store.getWindowStarts()).isEqualTo(Map.of(1, WINDOW.getStartMs(START_MS)));
+    }
+
+    private SiteStore openStoreOnDisk() throws IOException {
+        return SiteStore.open(
+                disk, StoreFixture.createSettings(1000, 1, 1 << 20), Runnable::run, new SplittableRandom());
     }
 }

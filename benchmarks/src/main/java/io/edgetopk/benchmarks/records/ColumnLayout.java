@@ -79,7 +79,7 @@ final class ColumnLayout implements Layout {
             watermark += indexes.length;
             latestTimeMs = timeMs;
         }
-        records.maintain(new SiteTime(timeMs, OptionalLong.of(timeMs), true, 0), 0, false);
+        records.maintain(new SiteTime(timeMs, OptionalLong.of(timeMs), true, 0), 0, 0, false);
     }
 
     @Override

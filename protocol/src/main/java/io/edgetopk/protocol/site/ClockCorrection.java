@@ -5,5 +5,11 @@ package io.edgetopk.protocol.site;
  * from {@code fromMs} to {@code untilMs}, a range that also has their true times. Both are 0 if none has.
  *
  * @param latestTimeMs no right clock has given a later time
+ * @param maxErrorMs no event's time is wrong by more
  */
-public record ClockCorrection(long latestTimeMs, long fromMs, long untilMs) {}
+public record ClockCorrection(long latestTimeMs, long fromMs, long untilMs, long maxErrorMs) {
+    /** Creates a correction whose error only the range bounds. */
+    public ClockCorrection(long latestTimeMs, long fromMs, long untilMs) {
+        this(latestTimeMs, fromMs, untilMs, untilMs - fromMs);
+    }
+}

@@ -136,7 +136,8 @@ final class EventClock {
             correction = new ClockCorrection(
                     latestTimeMs,
                     usedTimesMs.getMin() + usedOffsetsMs.getMin(),
-                    usedTimesMs.getMax() + usedOffsetsMs.getMax());
+                    usedTimesMs.getMax() + usedOffsetsMs.getMax(),
+                    usedOffsetsMs.getMax() - usedOffsetsMs.getMin());
         } else if (!hasAgreed) {
             correction = new ClockCorrection(latestTimeMs, 0, 0);
         }

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 
 /**
  * What a site knows of the present time. Whatever it deletes by age goes through one of these methods, so that one wrong wall clock
- * deletes nothing.
+ * deletes nothing. Their {@code loggedTimeMs} is the latest time that the site's log showed to have passed when the process started.
  *
  * @param eventTimeMs the time that a batch would get now
  * @param passedTimeMs a lower bound on the true time if the site's clock or the leader's was right. Absent until they have been compared.
@@ -22,13 +22,13 @@ public record SiteTime(long eventTimeMs, OptionalLong passedTimeMs, boolean isCo
      * Returns the time by which retained records expire. Once the event time has been steady for a whole retention, any record that it
      * makes expired is that old by the monotonic clock. So records expire even if the wall clock is never checked.
      */
-    public long getRecordExpiryTimeMs(Window.Retention retention) {
-        return steadyMs >= retention.durationMs() ? eventTimeMs : Math.min(eventTimeMs, passedTimeMs.orElse(steadyMs));
+    public long getRecordExpiryTimeMs(Window.Retention retention, long loggedTimeMs) {
+        return steadyMs >= retention.durationMs() ? eventTimeMs : getLowerBoundMs(loggedTimeMs);
     }
 
-    /** Returns where {@code window} may start without a leader. {@code loggedTimeMs} is the lower bound that the site's log gives. */
+    /** Returns where {@code window} may start without a leader. */
     public long getWindowStartMs(Window window, long loggedTimeMs) {
-        return window.getStartMs(passedTimeMs.orElse(Math.min(eventTimeMs, loggedTimeMs)) - WINDOW_MARGIN_MS);
+        return window.getStartMs(getLowerBoundMs(loggedTimeMs) - WINDOW_MARGIN_MS);
     }
 
     /** Returns true if a cut of {@code window} from {@code startMs} on is known to cover the times that it should, within the margin. */
@@ -37,5 +37,10 @@ public record SiteTime(long eventTimeMs, OptionalLong passedTimeMs, boolean isCo
                 || (isConfirmed
                         && startMs >= window.getStartMs(eventTimeMs - WINDOW_MARGIN_MS - TOLERANCE_MS)
                         && startMs <= window.getStartMs(eventTimeMs + 2 * TOLERANCE_MS));
+    }
+
+    /** Before any comparison the event time has made no step, so {@code steadyMs} is the uptime. The downtime is unknown. */
+    private long getLowerBoundMs(long loggedTimeMs) {
+        return Math.min(eventTimeMs, passedTimeMs.orElse(loggedTimeMs + steadyMs));
     }
 }

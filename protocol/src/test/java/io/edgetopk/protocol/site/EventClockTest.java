@@ -69,7 +69,8 @@ class EventClockTest {
                 .contains(new ClockCorrection(
                         ORIGIN_MS + nowMs + 4000,
                         ORIGIN_MS + 100 + Math.min(0, errorMs),
-                        ORIGIN_MS + 700 + Math.max(0, errorMs)));
+                        ORIGIN_MS + 700 + Math.max(0, errorMs),
+                        Math.abs(errorMs)));
         assertThat(clock.readTimeMs(nowMs)).isEqualTo(ORIGIN_MS + nowMs);
     }
 
@@ -84,7 +85,7 @@ class EventClockTest {
         while (nowMs < retention.durationMs()) {
             SiteTime time = clock.peekTime(nowMs);
             long trueStartMs = window.getStartMs(ORIGIN_MS + nowMs);
-            assertThat(time.getRecordExpiryTimeMs(retention)).isLessThanOrEqualTo(ORIGIN_MS + nowMs);
+            assertThat(time.getRecordExpiryTimeMs(retention, ORIGIN_MS)).isLessThanOrEqualTo(ORIGIN_MS + nowMs);
             assertThat(time.getWindowStartMs(window, ORIGIN_MS)).isLessThanOrEqualTo(trueStartMs);
             assertThat(time.isWindowCurrent(window, window.getStartMs(time.eventTimeMs())))
                     .isFalse();
@@ -92,7 +93,8 @@ class EventClockTest {
         }
 
         nowMs += 1000;
-        assertThat(clock.peekTime(nowMs).getRecordExpiryTimeMs(retention)).isEqualTo(clock.readTimeMs(nowMs));
+        assertThat(clock.peekTime(nowMs).getRecordExpiryTimeMs(retention, ORIGIN_MS))
+                .isEqualTo(clock.readTimeMs(nowMs));
     }
 
     @Test

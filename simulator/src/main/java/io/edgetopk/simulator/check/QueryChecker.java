@@ -96,21 +96,18 @@ public final class QueryChecker {
         }
     }
 
-    /** Once the clocks have agreed, an event that a wrong one has moved into or out of the interval is in a gap. */
+    /** Once the clocks have agreed, an event that a wrong one has moved into or out of the interval gives its site a gap. */
     private void checkEventTimes(String queryId, Window.Past window, QueryResult.Site site, long startedAtUs) {
         if (!clocks.hasJudgedTimesBefore(site.id(), startedAtUs)) {
             return;
         }
         long toleranceMs = clocks.getMaxUnflaggedTimeErrorMs(site.id());
-        long position = 0;
         for (Event event : ExpectedLog.find(expectedLogs, site.id()).listEvents(site.watermark())) {
-            long current = ++position;
             boolean isCounted = event.timeMs() >= window.fromMs() && event.timeMs() < window.toMs();
             long marginMs = isCounted ? toleranceMs : -toleranceMs;
             boolean belongs =
                     event.trueTimeMs() >= window.fromMs() - marginMs && event.trueTimeMs() < window.toMs() + marginMs;
-            if (isCounted != belongs
-                    && site.gaps().stream().noneMatch(gap -> gap.first() <= current && current <= gap.last())) {
+            if (isCounted != belongs && site.gaps().isEmpty()) {
                 throw new PromiseViolation(
                         "query: id=" + queryId + " of " + window + " has no gap for " + event + " at " + site);
             }

@@ -52,6 +52,7 @@ final class DurableSiteStore implements SiteStore {
     private final RetainedRecords retained;
     private final Backfills backfills;
     private final long logHeadroomBytes;
+    private final long loggedTimeMs;
     private Phase phase = Phase.APPENDING;
     private long commitCount;
     private long futureEventCount;
@@ -67,6 +68,7 @@ final class DurableSiteStore implements SiteStore {
         maintenance = new StoreMaintenance(settings, logged, frames);
         registrations = new RegistrationWriter(state, group, frames, maintenance);
         logHeadroomBytes = settings.getLogHeadroomBytes();
+        loggedTimeMs = findPassedTimeMs();
         retained = new RetainedRecords(
                 logged.getDirectory(),
                 state.getHistory(),
@@ -229,20 +231,12 @@ final class DurableSiteStore implements SiteStore {
         // A snapshot writes the tables, and a merge can rewrite all runs.
         long countBytes = counts.getUsedBytes()
                 + counts.listRuns().stream().mapToLong(Run::getSize).sum();
-        retained.maintain(time, logHeadroomBytes + countBytes, maintenance.isDiskFull());
+        retained.maintain(time, loggedTimeMs, logHeadroomBytes + countBytes, maintenance.isDiskFull());
     }
 
     @Override
-    public long getPassedTimeMs() {
-        long timeMs = state.getBatchTimes().checkedMs();
-        for (RankingCounts ranking : counts.getRankings()) {
-            long lengthMs =
-                    ranking.getDefinition().window() instanceof Window.Sliding sliding ? sliding.durationMs() : 0;
-            if (!ranking.isClosing() && ranking.getWindowStartMs() > 0) {
-                timeMs = Math.max(timeMs, ranking.getWindowStartMs() + lengthMs);
-            }
-        }
-        return timeMs;
+    public long getLoggedTimeMs() {
+        return loggedTimeMs;
     }
 
     @Override
@@ -403,6 +397,18 @@ final class DurableSiteStore implements SiteStore {
         registrations.saveRegistration(registration, toleranceMs);
         retained.applyCatalog(registrations.getCatalog());
         backfills.startScans();
+    }
+
+    private long findPassedTimeMs() {
+        long timeMs = state.getBatchTimes().checkedMs();
+        for (RankingCounts ranking : counts.getRankings()) {
+            long lengthMs =
+                    ranking.getDefinition().window() instanceof Window.Sliding sliding ? sliding.durationMs() : 0;
+            if (!ranking.isClosing() && ranking.getWindowStartMs() > 0) {
+                timeMs = Math.max(timeMs, ranking.getWindowStartMs() + lengthMs);
+            }
+        }
+        return timeMs;
     }
 
     private Cut sealQueryCut(int rankingId) {

@@ -93,7 +93,11 @@ final class RegistrationWriter {
             // The recovered times have an exclusive end.
             long untilMs = Math.max(received.untilMs(), correction.untilMs() - 1);
             var range = new MistimedRecords.Range(
-                    firstPosition, group.getEndWatermark(), Math.max(0, correction.fromMs()), untilMs);
+                    firstPosition,
+                    group.getEndWatermark(),
+                    Math.max(0, correction.fromMs()),
+                    untilMs,
+                    correction.maxErrorMs());
             if (!frames.trySaveRecord(output -> LogRecords.writeMistimedPositions(output, range))) {
                 state.markMistimed(range);
             }

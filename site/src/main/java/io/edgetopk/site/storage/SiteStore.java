@@ -130,8 +130,8 @@ public interface SiteStore extends SiteLog, MirroredLog, Closeable {
     /** Writes the retained records that wait, and deletes those that have expired or do not fit. Call it about once a second. */
     void maintainRetainedRecords(SiteTime time);
 
-    /** Returns the latest time that the log shows to have passed by a checked clock, or 0. */
-    long getPassedTimeMs();
+    /** Returns the latest time that the log showed to have passed by a checked clock when it was opened, or 0. */
+    long getLoggedTimeMs();
 
     /** Keeps later snapshots from deleting the frames from {@code position} on, until the next call or a restart. */
     void retainFrames(long position);

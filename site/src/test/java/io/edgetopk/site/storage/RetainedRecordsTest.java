@@ -116,6 +116,52 @@ final class RetainedRecordsTest {
         assertThat(getRetainedBytes()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"10000, /b=1 /c=1, ''", "18000, /b=1 /c=1, 2..1", "22000, /c=1, 2..2", "30000, /c=1, ''"})
+    void smallClockErrorFlagsOnlyAQueryWithABoundNearARecordAndDropsNone(long fromMs, String keys, String gaps) {
+        retainFields(FIELDS, RETENTION);
+        for (int index = 0; index < 3; index++) {
+            commitRows(START_MS + 20_000L * index, "/" + (char) ('a' + index));
+            maintainAt(START_MS + 20_000L * index);
+        }
+        fixture.store.saveClockCorrection(
+                new ClockCorrection(START_MS + 50_000, START_MS - 4000, START_MS + 40_000, 4000));
+
+        Cut cut = runQuery(Map.of(), START_MS + fromMs, START_MS + 50_000);
+
+        assertThat(String.join(" ", formatKeys(cut))).isEqualTo(keys);
+        assertThat(String.join(" ", formatGaps(cut))).isEqualTo(gaps);
+    }
+
+    @Test
+    void recordsOfAProcessWhoseClockWasNeverCheckedAreCountedAndFlagged() throws IOException {
+        retainFields(FIELDS, RETENTION);
+        commitRows(START_MS + 10_000, "/a");
+        maintainAt(START_MS + 10_000);
+        fixture.open(fixture.disk.killProcess());
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS + 60_000, 0, 0));
+
+        Cut cut = runQuery(Map.of(), START_MS, START_MS + 20_000);
+
+        assertThat(formatKeys(cut)).containsExactly("/a=1");
+        assertThat(formatGaps(cut)).containsExactly("1..0");
+    }
+
+    @Test
+    void startWithoutALeaderContinuesTheExpiryFromTheLastCheckedTime() throws IOException {
+        retainFields(FIELDS, RETENTION);
+        fixture.store.saveClockCorrection(new ClockCorrection(START_MS, 0, 0));
+        commitRows(START_MS, "/old");
+        commitRows(START_MS + 590_000, "/new");
+        maintainAt(START_MS + 590_000);
+        fixture.open(fixture.disk.killProcess());
+
+        fixture.store.maintainRetainedRecords(new SiteTime(START_MS + HOUR_MS, OptionalLong.empty(), false, 50_000));
+        fixture.finishTasks();
+
+        assertThat(rankKeys(Map.of(), START_MS, START_MS + HOUR_MS)).containsExactly("/new=1");
+    }
+
     @Test
     void uncheckedClockDeletesOnlyWhatIsOldByTheMonotonicClock() {
         retainFields(FIELDS, RETENTION);

@@ -12,10 +12,12 @@ public record MistimedRecords(List<Range> ranges) {
 
     private static final int MAX_RANGE_COUNT = 8;
 
-    /** Each wrongly dated record at the positions {@code first..last} has its given and its true time in {@code fromMs..untilMs}. */
-    public record Range(long first, long last, long fromMs, long untilMs) {
+    /** Each wrongly dated record at the positions {@code first..last} has its given and its true time in {@code fromMs..untilMs}, and at most
+     * {@code maxErrorMs} apart. */
+    public record Range(long first, long last, long fromMs, long untilMs, long maxErrorMs) {
         public static Range readFrom(ByteReader input) {
-            return new Range(input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint());
+            return new Range(
+                    input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint());
         }
 
         public void writeTo(ByteWriter output) {
@@ -23,6 +25,7 @@ public record MistimedRecords(List<Range> ranges) {
             output.writeVarint(last);
             output.writeVarint(fromMs);
             output.writeVarint(untilMs);
+            output.writeVarint(maxErrorMs);
         }
 
         private boolean isDividedBy(long timeMs) {
@@ -32,7 +35,7 @@ public record MistimedRecords(List<Range> ranges) {
 
     /** Format version 4 has only the ends of one range. */
     public static Range createVersion4Range(long last, long untilMs) {
-        return new Range(1, last, 0, untilMs);
+        return new Range(1, last, 0, untilMs, untilMs);
     }
 
     public static MistimedRecords readFrom(ByteReader input) {
@@ -64,7 +67,8 @@ public record MistimedRecords(List<Range> ranges) {
                             Math.min(oldest.first, next.first),
                             next.last,
                             Math.min(oldest.fromMs, next.fromMs),
-                            Math.max(oldest.untilMs, next.untilMs)));
+                            Math.max(oldest.untilMs, next.untilMs),
+                            Math.max(oldest.maxErrorMs, next.maxErrorMs)));
         }
         return new MistimedRecords(List.copyOf(all));
     }
@@ -78,13 +82,17 @@ public record MistimedRecords(List<Range> ranges) {
     long widenTime(long first, long last, long maxTimeMs) {
         return ranges.stream()
                 .filter(range -> mayHaveRecord(range, first, last, maxTimeMs))
-                .mapToLong(Range::untilMs)
+                .mapToLong(range -> Math.min(range.untilMs - range.maxErrorMs, maxTimeMs) + range.maxErrorMs)
                 .reduce(maxTimeMs, Math::max);
     }
 
-    /** Returns true if one of those positions may be wrongly dated. */
-    boolean overlaps(long first, long last, long maxTimeMs) {
-        return ranges.stream().anyMatch(range -> mayHaveRecord(range, first, last, maxTimeMs));
+    /** Returns true if a record of {@code block} may have been dated to the wrong side of {@code boundMs}. */
+    boolean mayHaveCrossed(BlockHeader block, long boundMs) {
+        return ranges.stream()
+                .anyMatch(range -> mayHaveRecord(range, block.first(), block.getLast(), block.maxTimeMs())
+                        && range.isDividedBy(boundMs)
+                        && block.minTimeMs() - range.maxErrorMs < boundMs
+                        && boundMs <= block.maxTimeMs() + range.maxErrorMs);
     }
 
     /** Returns the ranges in which a record can be on the wrong side of a bound of {@code interval}. */

@@ -28,10 +28,7 @@ final class RecordScan implements Closeable {
     private final Window.Past window;
     private final long watermark;
     private final long latestTimeMs;
-
-    /** Their blocks are left out as gaps, because the interval can have or lack any of their records. */
     private final MistimedRecords mistimed;
-
     private final Lock cpuLock;
     private volatile @Nullable List<SegmentReader> segments;
     private volatile boolean isClosed;
@@ -64,6 +61,8 @@ final class RecordScan implements Closeable {
         List<SegmentReader> readers = openSegments();
         long total = 0;
         long next = 1;
+        // Doubtful records in the interval are counted by their times, and an empty gap marks the first of them.
+        Gap emptyGap = null;
         for (SegmentReader reader : readers) {
             long lastValid = Math.min(watermark, reader.getSegment().lastValid());
             for (SegmentReader.Block block = reader.readNextBlock(null);
@@ -73,10 +72,15 @@ final class RecordScan implements Closeable {
                 long last = Math.min(header.getLast(), lastValid);
                 addGap(new Gap(next, header.first() - 1, header.priorTimeMs()), excluded, gaps);
                 next = last + 1;
-                if (mistimed.overlaps(header.first(), last, header.maxTimeMs())) {
+                boolean isOutside = header.maxTimeMs() < window.fromMs() || header.minTimeMs() >= window.toMs();
+                boolean isDoubtful = mistimed.mayHaveCrossed(header, window.fromMs())
+                        || mistimed.mayHaveCrossed(header, window.toMs());
+                if (isDoubtful && isOutside) {
                     addGap(new Gap(header.first(), last, header.maxTimeMs()), excluded, gaps);
-                } else if (header.maxTimeMs() >= window.fromMs()
-                        && header.minTimeMs() < window.toMs()
+                } else if (isDoubtful && emptyGap == null) {
+                    emptyGap = new Gap(header.first(), header.first() - 1, header.maxTimeMs());
+                }
+                if (!isOutside
                         && total <= Coverage.MAX_PROGRESS
                         && !Gaps.containsRange(excluded, header.first(), last)) {
                     OptionalLong weight = countBlock(counter, block, (int) (next - header.first()), sink);
@@ -90,7 +94,7 @@ final class RecordScan implements Closeable {
             }
         }
         addGap(new Gap(next, watermark, latestTimeMs), excluded, gaps);
-        return new Pass(total, gaps);
+        return new Pass(total, emptyGap != null && gaps.isEmpty() && excluded.isEmpty() ? List.of(emptyGap) : gaps);
     }
 
     /** Makes any pass end soon, with a gap. */

@@ -3,7 +3,6 @@ package io.edgetopk.site.storage.retained;
 import io.edgetopk.protocol.HeapShare;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
-import io.edgetopk.protocol.site.SiteTime;
 import io.edgetopk.site.storage.disk.ByteWriter;
 import io.edgetopk.site.storage.disk.Disk;
 import io.edgetopk.site.storage.table.KeyHasher;
@@ -18,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,12 +120,16 @@ final class RecordStore implements Closeable {
     }
 
     /**
-     * Writes the open block, and deletes the segments that have expired at {@code time} or do not fit.
+     * Writes the open block, and deletes the segments that have expired at {@code expiryTimeMs} or do not fit.
      *
      * @param reservedBytes the free space to leave for the log and the counts
      * @param isLogBlocked true if those cannot be written, as under a quota that the free space does not show
      */
-    void maintain(SiteTime time, MistimedRecords mistimed, long reservedBytes, boolean isLogBlocked) {
+    void maintain(
+            ToLongFunction<Window.Retention> expiryTimeMs,
+            MistimedRecords mistimed,
+            long reservedBytes,
+            boolean isLogBlocked) {
         submitTask(() -> {
             boolean hadFailed = hasFailed;
             hasFailed = false;
@@ -139,7 +143,7 @@ final class RecordStore implements Closeable {
                 closeReadersOfDeletedSegments();
             }
             deleteForeignSegments();
-            deleteExpiredSegments(time, mistimed);
+            deleteExpiredSegments(expiryTimeMs, mistimed);
             writeOpenBlock();
         });
     }
@@ -276,14 +280,15 @@ final class RecordStore implements Closeable {
     }
 
     /** A segment that a wrong clock has dated ahead expires with the first later one, and one that it has dated back by its true time. */
-    private void deleteExpiredSegments(SiteTime time, MistimedRecords mistimed) throws IOException {
+    private void deleteExpiredSegments(ToLongFunction<Window.Retention> expiryTimeMs, MistimedRecords mistimed)
+            throws IOException {
         if (settings == null) {
             return;
         }
         Window.Retention retention = getRetention(settings);
         List<Segment> all = listSegments();
         int expiredCount = all.size();
-        long startMs = retention.getStartMs(time.getRecordExpiryTimeMs(retention)) - EXPIRY_DELAY_MS;
+        long startMs = retention.getStartMs(expiryTimeMs.applyAsLong(retention)) - EXPIRY_DELAY_MS;
         for (long last = Long.MAX_VALUE; expiredCount > 0; expiredCount--) {
             Segment segment = all.get(expiredCount - 1);
             if (mistimed.widenTime(segment.first(), Math.min(last, segment.lastValid()), segment.endMs()) <= startMs) {

@@ -120,9 +120,13 @@ public final class RetainedRecords implements Closeable {
     }
 
     /** Call about once a second. See {@link RecordStore#maintain}. */
-    public void maintain(SiteTime time, long reservedBytes, boolean isLogBlocked) {
+    public void maintain(SiteTime time, long loggedTimeMs, long reservedBytes, boolean isLogBlocked) {
         if (isInUse()) {
-            store.maintain(time, logEnd.get().mistimed(), reservedBytes, isLogBlocked);
+            store.maintain(
+                    retention -> time.getRecordExpiryTimeMs(retention, loggedTimeMs),
+                    logEnd.get().mistimed(),
+                    reservedBytes,
+                    isLogBlocked);
         }
         long nowMs = time.eventTimeMs();
         // A site without a leader does not learn that a query has ended.
