@@ -161,8 +161,9 @@ paths:
                   clock_ms: {type: integer, minimum: 0, description: "The monotonic clock of that process, for `/v1/senders/{id}`."}
                   kept_logs:
                     type: object
-                    description: By the id of an earlier log of this site, the watermark up to which it still counts.
+                    description: By the id of an ended log of any site, the watermark up to which it still counts.
                     additionalProperties: {$ref: "#/components/schemas/Count"}
+                  kept_before_ms: {type: integer, format: int64, description: "After a reset or a merge: one of those logs can have had this site's input before this time."}
                   positions:
                     type: array
                     description: In the order of `streams`.

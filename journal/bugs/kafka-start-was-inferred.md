@@ -18,7 +18,10 @@ Deleted records set a flag in the commit before the stream passes them. A topic 
 
 **A wrong guess.** The start was to be committed before joining the group. A site's topics share one group, and Kafka refuses a commit from outside while it has members.
 
-**Cost.** Opening a partition waits for one commit, and in a new log for two synced requests. A topic that is really new is held too, if it has records and the cluster counts a lost log of the site:
+**A regression of the first fix.** I took `kept_logs` for the site's own lost logs, as its comment said. It lists those of all sites, so one retired site would have held every new topic in the cluster.
+The site now states `kept_before_ms` if it was reset or has received a merge, and only a partition with an older record is held.
+
+**Cost.** Opening a partition waits for one commit, and in a new log for two synced requests. A topic that is really new is held too, if it has records from before that time:
 the two histories look equal. Without `--from-end` that used to count, with a warning.
 
-**Test.** `KafkaShipperTest`, `KafkaModelTest`.
+**Test.** `KafkaShipperTest`, `KafkaModelTest`, `ShipKafkaIT.holdsOnlyATopicThatTheSitesOwnLostLogCanHave`.

@@ -47,6 +47,9 @@ public final class FakeSite implements AutoCloseable {
 
     public static final long CLOCK_MS = 12_345;
 
+    /** The time since the epoch that it states for every reset. */
+    public static final long RESET_TIME_MS = 1_000_000_000;
+
     private static final SavedRange NO_RANGE = new SavedRange(0, 0, 0, 0);
 
     private final Map<String, SavedRange> latestRanges = new HashMap<>();
@@ -65,6 +68,7 @@ public final class FakeSite implements AutoCloseable {
     private int maxBodySize = Integer.MAX_VALUE;
     private boolean isAvailable = true;
     private int dryRunCount;
+    private Long keptBeforeMs;
 
     /** Null, as for a site of release 0.5, until {@link #sealCut}. Afterwards {@link #batchEnds} has only the cuts. */
     private Long cutWatermark;
@@ -159,10 +163,18 @@ public final class FakeSite implements AutoCloseable {
         restart();
     }
 
+    /** Lists the log of another site that has ended. */
+    public synchronized void retireOtherSite() {
+        keptLogs.put(UUID.randomUUID().toString(), 1L);
+    }
+
     /** Loses the disk. The cluster keeps the counts of all but the last {@code lostBatchCount} batches with events. */
     public synchronized void resetLog(int lostBatchCount) {
         long watermark = batchEnds.get(Math.max(0, batchEnds.size() - 1 - lostBatchCount));
         keptLogs.put(logId, watermark);
+        if (watermark > 0) {
+            keptBeforeMs = RESET_TIME_MS;
+        }
         keptKeys.addAll(keys.subList(0, (int) watermark));
         replaceLog();
         batchEnds.removeIf(end -> end > 0);
@@ -185,7 +197,9 @@ public final class FakeSite implements AutoCloseable {
                             .map(range -> new StreamPositions.Position(range.end(), range.watermark()))
                             .toList();
             FakeServer.sendJson(
-                    exchange, 200, new StreamPositions(name, logId, processId, CLOCK_MS, keptLogs, positions));
+                    exchange,
+                    200,
+                    new StreamPositions(name, logId, processId, CLOCK_MS, keptLogs, keptBeforeMs, positions));
             return;
         } else if (exchange.getRequestMethod().equals("PUT")) {
             senderReports.add(Json.MAPPER.readValue(bytes, SenderReport.class));

@@ -16,13 +16,17 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,6 +46,7 @@ class ShipKafkaIT {
 
     private List<String> javaOptions = List.of();
     private String properties = "";
+    private String siteId = "s1";
 
     @TempDir
     private Path directory;
@@ -183,6 +188,51 @@ class ShipKafkaIT {
     }
 
     @Test
+    void holdsOnlyATopicThatTheSitesOwnLostLogCanHave() throws Exception {
+        broker.createTopic("held", PARTITION_COUNT);
+        broker.createTopic("unrelated", PARTITION_COUNT);
+        produceRecords("held", "reported", "none");
+        try (var cluster = new TestCluster(directory, 2, 1, 0)) {
+            ProgramRun shipper = startShipper(cluster, "held");
+            cluster.assertCounts(counts);
+            stopAndRun(
+                    shipper,
+                    () -> broker.getAdmin()
+                            .deleteConsumerGroups(List.of("held-s1"))
+                            .all()
+                            .get());
+            produceRecords("unrelated", "unrelated", "none");
+            cluster.killNode("s1");
+            Files.move(cluster.getDataDirectory("s1"), directory.resolve("lost"));
+            ProgramRun.runEdgetopk(
+                    directory, "sites", "reset", "s1", "--yes", "--retry-timeout=2m", "--url", cluster.getUrl("c1"));
+            cluster.restartNode("s1");
+            ProgramRun held = startShipper(cluster, "held");
+            awaitCondition().until(() -> held.readStderr().contains("held-0 is held"));
+
+            siteId = "s2";
+            startShipper(cluster, "unrelated");
+            cluster.assertCounts(counts);
+
+            Map<TopicPartition, OffsetAndMetadata> offsets = IntStream.range(0, PARTITION_COUNT)
+                    .boxed()
+                    .collect(Collectors.toMap(
+                            index -> new TopicPartition("held", index),
+                            index -> new OffsetAndMetadata(100 / PARTITION_COUNT)));
+            stopAndRun(
+                    held,
+                    () -> broker.getAdmin()
+                            .alterConsumerGroupOffsets("held-s1", offsets)
+                            .all()
+                            .get());
+            produceRecords("held", "later", "none");
+            siteId = "s1";
+            startShipper(cluster, "held");
+            cluster.assertCounts(counts);
+        }
+    }
+
+    @Test
     void countsTheRecordsThatReuseTheOffsetsOfATruncation() throws Exception {
         broker.createTopic("truncated", PARTITION_COUNT);
         produceRecords("truncated", "synced", "none");
@@ -287,7 +337,7 @@ class ShipKafkaIT {
         Stream<Object> arguments = Stream.of(
                 "ship",
                 "--url",
-                cluster.getUrl("s1"),
+                cluster.getUrl(siteId),
                 "--format=keys",
                 "--kafka-brokers",
                 broker.getAddress(),
@@ -335,6 +385,13 @@ class ShipKafkaIT {
                 }
             }
         }
+    }
+
+    /** Kafka refuses {@code groupChange} until the shipper has left the group. */
+    private static void stopAndRun(ProgramRun shipper, ThrowingRunnable groupChange) throws Exception {
+        shipper.getProcess().destroy();
+        shipper.waitForExit();
+        awaitCondition().ignoreExceptions().untilAsserted(groupChange);
     }
 
     private static void awaitProgress(TestCluster cluster) throws IOException {

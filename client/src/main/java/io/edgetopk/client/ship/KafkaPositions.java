@@ -165,14 +165,14 @@ final class KafkaPositions {
             saved = Optional.of(KafkaCheckpoints.fromPosition(answer.logId(), position));
         } else if (saved.isEmpty()) {
             saved = state.getFloor(id)
-                    .or(() -> start.findFloor(id, commit, range, state.hasKeptLog()))
+                    .or(() -> start.findFloor(id, commit, range, answer.keptBeforeMs(), commits.consumer()))
                     .map(floor -> new KafkaCheckpoints(answer.logId(), floor));
         }
         if (saved.isEmpty() && heldIds.add(id)) {
             settings.reportNotice(
-                    id + " is held: the cluster counts a lost log of the site, and the consumer group does"
+                    id + " is held: the cluster counts a lost or merged log for the site, and the consumer group does"
                             + " not show which of these records it had. Stop ship and reset the group's offsets to where"
-                            + " counting must start, or discard that log");
+                            + " counting must start, or discard a lost log");
         }
         return saved.map(checkpoints -> {
             KafkaCheckpoints next = checkpoints.continueAt(

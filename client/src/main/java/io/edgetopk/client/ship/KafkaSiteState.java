@@ -61,10 +61,9 @@ final class KafkaSiteState {
         return answer;
     }
 
-    /** Returns whether the cluster counts events of a log that the site has lost. */
+    /** Returns whether the cluster counts an earlier log that can have had this site's input. */
     boolean hasKeptLog() {
-        return answer.keptLogs().entrySet().stream()
-                .anyMatch(log -> log.getValue() > 0 && !log.getKey().equals(answer.logId()));
+        return answer.keptBeforeMs() != null;
     }
 
     String getStreamId(TopicPartition id) {

@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where the partitions of a topic start in a site's log that has nothing of them. The decision is committed to the group for all
@@ -74,15 +77,25 @@ final class KafkaStart {
      * Returns the floor of a partition that has neither checkpoints nor a stream, or nothing while an operator must decide. Since {@link
      * #recordStart} has replaced any earlier commit of another program, such a commit is that decision.
      */
-    Optional<KafkaPosition> findFloor(TopicPartition id, Commit commit, Range range, boolean hasKeptLog) {
+    Optional<KafkaPosition> findFloor(
+            TopicPartition id, Commit commit, Range range, @Nullable Long keptBeforeMs, Consumer<?, ?> consumer) {
         if (commit.kind() == Kind.START_AT_END) {
             return Optional.of(
                     KafkaTopic.findRange(initialRanges.get(id)).orElse(range).getEndPosition());
-        } else if (commit.kind() == Kind.HELD && hasKeptLog && range.startOffset() < range.endOffset()) {
+        } else if (commit.kind() == Kind.HELD
+                && keptBeforeMs != null
+                && hasRecordBefore(id, range, keptBeforeMs, consumer)) {
             return Optional.empty();
         }
-        long offset = commit.kind() == Kind.FOREIGN && hasKeptLog ? commit.offset() : 0;
+        long offset = commit.kind() == Kind.FOREIGN && keptBeforeMs != null ? commit.offset() : 0;
         return Optional.of(new KafkaPosition(Math.max(range.startOffset(), Math.min(offset, range.endOffset()))));
+    }
+
+    /** All records were appended after the first, so only its timestamp matters. */
+    private static boolean hasRecordBefore(TopicPartition id, Range range, long timeMs, Consumer<?, ?> consumer) {
+        OffsetAndTimestamp later = consumer.offsetsForTimes(Map.of(id, timeMs), KafkaTopic.REQUEST_TIMEOUT)
+                .get(id);
+        return range.startOffset() < (later == null ? range.endOffset() : later.offset());
     }
 
     private Commit createEndCommit(TopicPartition id, String logId) {

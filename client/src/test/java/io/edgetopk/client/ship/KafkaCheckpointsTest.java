@@ -124,7 +124,7 @@ class KafkaCheckpointsTest {
     }
 
     private KafkaCheckpoints continueAt(KafkaCheckpoints committed, String logId, long keptWatermark, long siteOffset) {
-        var site = new StreamPositions("s1", logId, "process", 0, Map.of("0a", keptWatermark), List.of());
+        var site = new StreamPositions("s1", logId, "process", 0, Map.of("0a", keptWatermark), null, List.of());
         return KafkaCheckpoints.parse(committed.formatText())
                 .orElseThrow()
                 .continueAt(

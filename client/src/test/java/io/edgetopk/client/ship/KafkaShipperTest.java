@@ -158,6 +158,27 @@ class KafkaShipperTest {
     }
 
     @Test
+    void holdsNoTopicBecauseOfAnotherSitesLog() throws IOException {
+        system.site.retireOtherSite();
+        produceKeys(0, 3);
+
+        assertComplete();
+    }
+
+    @Test
+    void holdsNoPartitionWhoseRecordsAreNewerThanTheReset() throws IOException {
+        expectedKeys.add("/other");
+        sendRange("other", 0, 1, List.of("/other"));
+        system.produceKeys(1, 1, State.COMMITTED);
+        system.site.resetLog(0);
+        kafka.timeMs = FakeSite.RESET_TIME_MS;
+        produceKeys(0, 3);
+        system.produceKeys(1, 1, State.COMMITTED);
+
+        assertFlagged(1);
+    }
+
+    @Test
     void holdsNoEmptyTopicAndNoAddedPartitionOfAResetSite() throws IOException {
         expectedKeys.add("/other");
         sendRange("other", 0, 1, List.of("/other"));

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
@@ -108,6 +109,21 @@ final class KafkaTestConsumer extends MockConsumer<ByteBuffer, ByteBuffer> {
             throw new TimeoutException("the position of id=" + id + " is not checked yet");
         }
         return position.offset();
+    }
+
+    @Override
+    public Map<TopicPartition, OffsetAndTimestamp> offsetsForTimes(
+            Map<TopicPartition, Long> timesMs, Duration timeout) {
+        Map<TopicPartition, OffsetAndTimestamp> offsets = new HashMap<>();
+        timesMs.forEach((id, timeMs) -> {
+            KafkaTestLog log = cluster.logs.get(id.partition());
+            IntStream.range(log.startOffset, log.entries.size())
+                    .filter(offset -> log.entries.get(offset).timeMs >= timeMs)
+                    .findFirst()
+                    .ifPresent(
+                            offset -> offsets.put(id, new OffsetAndTimestamp(offset, log.entries.get(offset).timeMs)));
+        });
+        return offsets;
     }
 
     @Override

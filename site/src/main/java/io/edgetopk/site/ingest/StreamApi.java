@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;
@@ -82,10 +83,17 @@ final class StreamApi {
         List<StreamPositions.Position> positions = query.getStates().stream()
                 .map(state -> new StreamPositions.Position(state.end(), state.watermark()))
                 .toList();
+        OptionalLong keptBeforeMs = query.findKeptBeforeMs(siteId, HexFormat.fromHexDigitsToLong(logId.get()));
         return Response.ofJson(
                 200,
                 Json.toBytes(new StreamPositions(
-                        siteId, logId.get(), processId, monotonicClockMs.getAsLong(), keptLogs, positions)));
+                        siteId,
+                        logId.get(),
+                        processId,
+                        monotonicClockMs.getAsLong(),
+                        keptLogs,
+                        keptBeforeMs.isPresent() ? keptBeforeMs.getAsLong() : null,
+                        positions)));
     }
 
     private static List<String> parseStreams(Request request) {
