@@ -334,6 +334,32 @@ final class BackfillTest {
         assertThat(checkCut(NOW_MS - 60_000).getEventCounts()).isEqualTo(new EventCounts(1, 0, 0));
     }
 
+    /** This site starts a spill whenever the last has ended. Its period is reported only after the backfill. */
+    @Test
+    void backfillOfAPeriodEndsWhileOneSpillFollowsAnother() {
+        commitSeconds(0, 100);
+        createRanking(Map.of("window", "hour"));
+        sealCut(START_MS);
+
+        for (int round = 0; round < 500 && fixture.store.isBackfilling(); round++) {
+            fixture.commitGroup(createBatch(
+                    START_MS + 3_700_000,
+                    StoreFixture.createRandomKeys(round, 100, 8).stream()
+                            .map(key -> new Row(START_MS + 3_700_000, List.of(key)))
+                            .toList()));
+            if (fixture.store.appendBackfillStep(() -> false, () -> {})) {
+                fixture.store.commit();
+            }
+            fixture.finishTasks();
+        }
+
+        int closingId = catalog.findClosingEntry(NAME).orElseThrow().id();
+        assertThat(fixture.store.isBackfilling()).isFalse();
+        Coverage period = fixture.store.sealCut(closingId, START_MS).getCoverage();
+        assertThat(period.windowStartMs()).isEqualTo(START_MS);
+        assertThat(period.first()).isEqualTo(1);
+    }
+
     private void createRanking(Map<String, ?> fields) {
         catalog = catalog.withRanking(catalog.version() + 1, NAME, RankingDefinition.fromFields(fields), NOW_MS);
         fixture.store.saveCatalogUpdateAndSync(createRegistration());
