@@ -44,6 +44,10 @@ final class TestSite implements SiteLog, JournalStore {
     long clockOffsetMs;
     long epochOffsetMs;
     long readDelayMs;
+
+    /** Makes the reads of a tick finish this far apart, as on one core. */
+    long readDelayPerRankingMs;
+
     /** When its TLS certificate was issued. */
     long issuedAtMs = 1;
 
@@ -68,6 +72,9 @@ final class TestSite implements SiteLog, JournalStore {
 
     /** It takes effect at the next start. */
     int linkBytesPerSecond = 32_000;
+
+    /** It takes effect at the next start. */
+    long heapBytes = 2L << 30;
 
     Registration registration;
     SiteProtocol protocol;
@@ -133,7 +140,10 @@ final class TestSite implements SiteLog, JournalStore {
         endedIncarnations.put(incarnationId, getWatermark());
         incarnationId = newIncarnationId;
         protocol = new SiteProtocol(
-                new SiteSettings(id, linkBytesPerSecond, labels), this, this::readEpochMs, readClockMs(nowMs));
+                new SiteSettings(id, linkBytesPerSecond, labels, heapBytes),
+                this,
+                this::readEpochMs,
+                readClockMs(nowMs));
         protocol.restoreCertificates(this);
         protocol.getInputProgress().setSenders(() -> new SenderProgress(laggingSenderCount, awaitedLagMs, maxLagMs));
     }
@@ -145,7 +155,8 @@ final class TestSite implements SiteLog, JournalStore {
     /** Returns how long the next read takes. */
     long takeReadDelayMs() {
         String ranking = sealedRankings.poll();
-        return slowRanking == null || slowRanking.equals(ranking) ? readDelayMs : 0;
+        return (slowRanking == null || slowRanking.equals(ranking) ? readDelayMs : 0)
+                + readDelayPerRankingMs * sealedRankings.size();
     }
 
     void add(String key, long count) {

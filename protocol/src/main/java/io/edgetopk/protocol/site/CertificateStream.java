@@ -1,36 +1,37 @@
 package io.edgetopk.protocol.site;
 
+import io.edgetopk.protocol.SharedLimit;
 import io.edgetopk.protocol.certificate.CertificateCodec;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.codec.Payload;
 import io.edgetopk.protocol.message.Message.ReportCopy;
 import io.edgetopk.protocol.message.Message.StreamId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates that a site has sent recently. Reports are not acknowledged, so a new session starts from whichever
  * of them the coordinator committed last.
  */
 final class CertificateStream {
-    /** Covers the reports that an election or a TCP timeout can lose. After a longer gap the site sends all keys. */
-    private static final int HISTORY_LENGTH = 32;
-
-    /** Large certificates shorten the history, which bounds its memory to about 50 MB. */
-    private static final int MAX_HISTORY_ENTRIES = 1_000_000;
-
     /** Two ticks, each with a round. */
     private static final int COPY_COUNT = 4;
 
-    private final Deque<SiteCertificate> history = new ArrayDeque<>();
+    private final CertificateHistory history = new CertificateHistory();
+    private final CertificateMemory memory;
+    private final SharedLimit.Account entries;
 
     /** Those of the last certificates in the history. */
     private final Deque<ReportCopy> copies = new ArrayDeque<>();
 
     private StreamId id;
-    private long sequence;
 
-    CertificateStream(long incarnationId) {
+    CertificateStream(long incarnationId, CertificateMemory memory) {
+        this.memory = memory;
+        memory.addHistory(history);
+        entries = memory.entries.openAccount();
         id = new StreamId(incarnationId, 0);
     }
 
@@ -39,23 +40,33 @@ final class CertificateStream {
     }
 
     SiteCertificate getLatest() {
-        return history.isEmpty() ? SiteCertificate.EMPTY : history.getLast();
+        return history.getLatest();
     }
 
     long getSequence() {
-        return sequence;
+        return history.getSequence();
+    }
+
+    /** Returns how many capacity units the site's heap leaves for the next certificate. */
+    int getMaxUnits() {
+        return (int) Math.max(0, Math.min(Integer.MAX_VALUE, entries.getAllowance() - getDormantUnits()));
+    }
+
+    /** Returns how many units one report may add. All rankings report at once, so each takes only a part of what is free. */
+    int getMaxAddedUnits() {
+        return (int) Math.max(Limits.MAX_KEY_UNITS, Math.min(Limits.MAX_CAPACITY, memory.entries.getEqualShare() / 2));
     }
 
     /** Continues the stream of an earlier process from its certificate {@code restoredSequence}. */
     void restore(long restoredSequence, SiteCertificate certificate) {
         id = new StreamId(id.incarnationId(), StreamId.RESTORED_NUMBER);
-        sequence = restoredSequence;
-        history.add(certificate);
+        history.restore(restoredSequence, certificate);
+        recordUsage();
     }
 
     /** Returns the copies of all certificates after {@code baseSequence}, or none if one is not kept. */
     List<ReportCopy> listCopiesAfter(long baseSequence) {
-        return baseSequence < sequence - copies.size()
+        return baseSequence < getSequence() - copies.size()
                 ? List.of()
                 : copies.stream().filter(copy -> copy.sequence() > baseSequence).toList();
     }
@@ -63,38 +74,26 @@ final class CertificateStream {
     /** Appends the certificate of {@code result}, which has adopted {@code plans}, and keeps a copy of its report. */
     void appendReport(int rankingId, List<Payload> plans, CertificateBuilder.Result result) {
         int baseDigest = CertificateCodec.computeDigest(getLatest().certificate());
-        append(result.certificate());
-        copies.addLast(new ReportCopy(rankingId, id.number(), sequence, baseDigest, plans, result.payload()));
+        append(result.certificate(), new ReportStep(plans, result.payload()));
+        copies.addLast(new ReportCopy(rankingId, id.number(), getSequence(), baseDigest, plans, result.payload()));
         if (copies.size() > COPY_COUNT) {
             copies.removeFirst();
         }
     }
 
-    void append(SiteCertificate certificate) {
-        sequence++;
-        history.addLast(certificate);
-        while (history.size() > HISTORY_LENGTH
-                || (history.size() > 1
-                        && history.stream()
-                                        .mapToLong(old ->
-                                                old.certificate().entries().size())
-                                        .sum()
-                                > MAX_HISTORY_ENTRIES)) {
-            history.removeFirst();
-        }
+    /** See {@link CertificateHistory#append}. */
+    void append(SiteCertificate certificate, @Nullable ReportStep step) {
+        history.append(certificate, step);
+        recordUsage();
+        memory.shrinkHistories();
     }
 
     /** Makes certificate {@code baseSequence} the latest. If that is impossible, starts a new stream and returns false. */
     boolean rewindTo(long baseSequence, int baseDigest) {
         copies.removeIf(copy -> copy.sequence() > baseSequence);
-        while (sequence > baseSequence && !history.isEmpty()) {
-            history.removeLast();
-            sequence--;
-        }
-        if (history.isEmpty()) {
-            sequence = 0;
-        }
-        if (sequence == baseSequence
+        history.rewindTo(baseSequence);
+        recordUsage();
+        if (getSequence() == baseSequence
                 && CertificateCodec.computeDigest(getLatest().certificate()) == baseDigest) {
             return true;
         }
@@ -106,6 +105,21 @@ final class CertificateStream {
         id = new StreamId(id.incarnationId(), Math.max(id.number(), StreamId.RESTORED_NUMBER) + 1);
         history.clear();
         copies.clear();
-        sequence = 0;
+        recordUsage();
+    }
+
+    /** Leaves the memory to the other rankings. */
+    void delete() {
+        memory.removeHistory(history);
+        entries.close();
+    }
+
+    private void recordUsage() {
+        entries.setUsage(getLatest().certificate().getCapacityUnits() + getDormantUnits());
+    }
+
+    /** No tick works on a dormant key, so it takes about half as much as an entry. */
+    private long getDormantUnits() {
+        return getLatest().offsets().getCapacityUnits() / 2;
     }
 }

@@ -63,6 +63,7 @@ final class SiteTable {
     private long tooOldEventSum;
 
     private final BitSet unreachableRows = new BitSet();
+    private final BitSet silentRows = new BitSet();
     private final BitSet sharingRows = new BitSet();
     private final BitSet backloggedRows = new BitSet();
 
@@ -146,7 +147,8 @@ final class SiteTable {
     /** A site whose watch list can grow no further is full too, although it has capacity for the keys that become dormant. */
     List<RankedSite> listFullSites(int siteCapacity) {
         return IntStream.range(0, sites.length)
-                .filter(row -> usedUnits[row] + Limits.MAX_KEY_UNITS > siteCapacity)
+                .filter(row -> usedUnits[row] + Limits.MAX_KEY_UNITS > siteCapacity
+                        || sites[row].certificate.backlog().isMemoryFull())
                 .mapToObj(row -> sites[row])
                 .toList();
     }
@@ -177,7 +179,13 @@ final class SiteTable {
         return rows;
     }
 
-    BitSet selectReachableRows(BitSet rows) {
+    BitSet selectReportingRows(BitSet rows) {
+        BitSet reportingRows = selectReachableRows(rows);
+        reportingRows.andNot(silentRows);
+        return reportingRows;
+    }
+
+    private BitSet selectReachableRows(BitSet rows) {
         BitSet reachableRows = (BitSet) rows.clone();
         reachableRows.andNot(unreachableRows);
         return reachableRows;
@@ -349,6 +357,7 @@ final class SiteTable {
                 backloggedRows,
                 getEventCountSum(),
                 unreachableRows,
+                silentRows,
                 sharingRows,
                 unreportedRows,
                 receiverRows,
@@ -377,7 +386,7 @@ final class SiteTable {
             countedEventSum = 0;
             skippedEventSum = 0;
             tooOldEventSum = 0;
-            List.of(unreachableRows, sharingRows, backloggedRows, unreportedRows, receiverRows, undatedRows)
+            List.of(unreachableRows, silentRows, sharingRows, backloggedRows, unreportedRows, receiverRows, undatedRows)
                     .forEach(BitSet::clear);
         }
     }
@@ -400,6 +409,7 @@ final class SiteTable {
         usedUnits[row] = heldUnits[row] + certificate.limits().getMaxReservedUnits();
         backloggedRows.set(row, certificate.backlog().growing());
         unreachableRows.set(row, !isReachable);
+        silentRows.set(row, site.isSilent);
         sharingRows.set(row, site.takesShare());
         unreportedRows.set(row, isReachable && site.sequence == 0);
         receiverRows.set(row, !coverage.mergedLogs().isEmpty());
