@@ -12,6 +12,8 @@ import io.edgetopk.client.ship.ShipSettings;
 import io.edgetopk.client.ship.ShipStatistics;
 import io.edgetopk.client.ship.Shipper;
 import io.edgetopk.records.ParsedRecord;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -337,7 +339,8 @@ final class ShipCommand implements Callable<Integer> {
     private void shipSource(Shipper shipper, Path file, PrintWriter out) throws IOException {
         try {
             if (file.equals(STANDARD_INPUT)) {
-                shipper.shipStream("standard input", System.in);
+                // The buffer of System.in would keep lines that a stopped shipper has taken from the pipe.
+                shipper.shipStream("standard input", new FileInputStream(FileDescriptor.in));
             } else if (isPipe(file)) {
                 try (InputStream pipe = Files.newInputStream(file)) {
                     shipper.shipStream(file.toString(), pipe);

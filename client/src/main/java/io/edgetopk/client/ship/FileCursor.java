@@ -33,6 +33,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
     private final FileTable table;
     private final SiteSession session;
     private final LogFormat format;
+    private final PrecedingContext precedingContext;
 
     /** Null if no file has the content any more. */
     private volatile @Nullable LogFile file;
@@ -55,6 +56,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
         this.table = table;
         this.session = session;
         this.format = format;
+        precedingContext = new PrecedingContext(generation, table, format);
     }
 
     Generation getGeneration() {
@@ -105,6 +107,11 @@ final class FileCursor implements BatchSender.Target, Closeable {
         return reader != null
                 && reader.getPosition().hasContent()
                 && reader.getPosition().offset() > getResumeOffset();
+    }
+
+    /** Returns whether the file has no header, and would inherit another one if a held file were adopted. */
+    boolean isAwaitingDecision() {
+        return precedingContext.isAmbiguous();
     }
 
     /** Returns the bytes of the file, compressed or not, that are not shipped yet. Thread-safe. */
@@ -172,7 +179,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
         boolean isFull = lines.getBufferedSize() >= LineReader.MAX_BATCH_SIZE;
         boolean isAtEnd = !hasChunk && isFinal;
         if (lines.needsContext()
-                && !lines.inheritContext(PrecedingContext.findContext(generation, table, format), isAtEnd)) {
+                && !(precedingContext.tryResolve() && lines.inheritContext(precedingContext.getContext(), isAtEnd))) {
             return hasChunk ? Result.SHIPPED : Result.IDLE;
         }
         if (lines.getPosition().offset() <= getResumeOffset() && lines.skipLines(getResumeOffset())) {
@@ -242,6 +249,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
                 || !current.equals(readerFile)
                 || current.isCompressed()
                 || hasUnsentLines
+                || isAwaitingDecision()
                 || !stream.processId().equals(session.getProcessId())
                 || getBacklogSize() != reader.getBufferedSize()) {
             return false;

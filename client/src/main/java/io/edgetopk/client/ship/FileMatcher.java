@@ -105,7 +105,7 @@ final class FileMatcher {
         } else if (holdsContent(file, generation)) {
             assignFile(generation, file);
         } else {
-            detachFile(generation);
+            dropFile(generation);
         }
         return !generation.isGone;
     }
@@ -138,7 +138,7 @@ final class FileMatcher {
                 }
                 return generation;
             } else if (isSameFile) {
-                detachFile(generation);
+                dropFile(generation);
             }
         }
         return null;
@@ -271,6 +271,15 @@ final class FileMatcher {
                                 || RotationNames.resembles(known.path(), file.path())));
     }
 
+    /** An empty generation loses its file only if that was the temporary file of a compression, and so it was no log. */
+    private void dropFile(Generation generation) {
+        detachFile(generation);
+        if (generation.fingerprint.isEmpty()) {
+            generation.hasVanished = false;
+            table.remove(generation.id);
+        }
+    }
+
     private void markAsGone(Generation generation) {
         generation.hasVanished |= !generation.isGone;
         generation.isGone = true;
@@ -310,7 +319,12 @@ final class FileMatcher {
             return true;
         }
         try (LogFile content = LogFile.open(file)) {
-            if (content.isCompressed() && generation.file.size() == file.size()) {
+            if (content.isCompressed()
+                    && generation.size == 0
+                    && generation.file.size() < InputDecoder.MAGIC_LENGTH
+                    && !RotationNames.isArchive(generation.file.path())) {
+                return false;
+            } else if (content.isCompressed() && generation.file.size() == file.size()) {
                 generation.file = file; // It was touched, and its content need not be measured again.
                 table.put(generation);
                 return content.readFingerprint(ReadPosition.FINGERPRINT_LENGTH)

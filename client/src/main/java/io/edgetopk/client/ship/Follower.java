@@ -339,8 +339,14 @@ final class Follower implements Closeable {
             try {
                 Result chunkResult = cursor.shipChunk(sender, isFinal);
                 result = chunkResult.compareTo(result) > 0 ? chunkResult : result;
-                if (isFinal && chunkResult == Result.IDLE && !cursor.isAheadOfSite()) {
-                    closeCursor(cursor, file, null);
+                if (isFinal && chunkResult == Result.IDLE && !cursor.isAheadOfSite() && !cursor.isAwaitingDecision()) {
+                    if (file != null
+                            && !file.isCompressed()
+                            && table.compute(() -> canHaveWriter(cursor.getGeneration()))) {
+                        cursor.resetIdleTime();
+                    } else {
+                        closeCursor(cursor, file, null);
+                    }
                 }
             } catch (InvalidContentException e) {
                 if (cursor.isLive()
@@ -360,6 +366,19 @@ final class Follower implements Closeable {
     private boolean isFinal(FileCursor cursor) {
         LogFile file = cursor.getFile();
         return !cursor.isLive() && (file == null || file.isCompressed() || cursor.isIdleFor(settings.rotationWait()));
+    }
+
+    /**
+     * Returns whether nothing shows that the writer has left a vanished file, which could not be opened again. A line in a later
+     * file shows that. So does the end of a pattern's path, as that of a deleted pod never has a later file.
+     */
+    private boolean canHaveWriter(Generation generation) {
+        return generation.isGone
+                && table.listLogs(generation).stream()
+                        .anyMatch(log -> !(log.isOfPattern() && log.isAbsent)
+                                && table.listMembers(log).stream()
+                                        .noneMatch(other ->
+                                                other.sequence > generation.sequence && !other.fingerprint.isEmpty()));
     }
 
     private void closeCursor(FileCursor cursor) throws IOException {

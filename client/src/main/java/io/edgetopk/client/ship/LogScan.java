@@ -53,6 +53,8 @@ final class LogScan {
     private final ShipSettings settings;
     private final FileMatcher matcher;
     private final RotatedFiles rotatedFiles;
+    private final LogMembers members;
+    private final LiveFiles liveFiles;
     private final List<String> notices = new ArrayList<>();
     private final boolean isRunning;
 
@@ -68,9 +70,6 @@ final class LogScan {
     private final List<FileStatus> examinedFiles = new ArrayList<>();
     private boolean hasUnreadableFiles;
 
-    /** The time of the oldest generation that this scan has taken over from a path that is no longer followed. */
-    private long takenOverNs = Long.MAX_VALUE;
-
     LogScan(FileTable table, FollowedLog log, Observation observation, Directories directories, ShipSettings settings)
             throws IOException {
         this.table = table;
@@ -84,6 +83,8 @@ final class LogScan {
         rotatedFiles = new RotatedFiles(table, log, observation, directories, settings.rotatedGlobs());
         matcher = new FileMatcher(table, settings.format(), directories, false);
         matcher.addDirectories(rotatedFiles.getDirectories());
+        members = new LogMembers(table, log, observation.otherLivePaths());
+        liveFiles = new LiveFiles(table, log, observation, matcher, members, notices);
     }
 
     /** Returns the messages, which hold only if the transaction is saved. */
@@ -116,7 +117,7 @@ final class LogScan {
             previous.size = observation.lastSize();
             matcher.detachFile(previous);
         }
-        addOpenedFiles();
+        liveFiles.addOpenedFiles();
         for (Generation member : table.listMembers(log)) {
             locateMember(member);
         }
@@ -142,7 +143,7 @@ final class LogScan {
                 || current.status != Status.ACTIVE
                 || (canBeRefilled && current.equals(previous) && current.getResumeOffset(null) == 0);
         if (live != null && needsDecision) {
-            Generation continued = continueInLiveFile(live, current);
+            Generation continued = liveFiles.continueInLiveFile(live, current);
             needsDecision = Objects.equals(continued, current);
             current = continued;
         }
@@ -150,18 +151,19 @@ final class LogScan {
         assignSuccessors(hasSameFile && isReplaced);
         assignSuccessorsByTime();
         if (previous != null && previous.status == Status.IGNORED && !previous.isGone && !log.isAbsent && isReplaced) {
-            resolveLiveFile(previous.file, previous); // It can have got new lines before it left the path.
+            liveFiles.resolveLiveFile(previous.file, previous); // It can have got new lines before it left the path.
         }
         if (live != null && needsDecision) {
-            current = resolveLiveFile(live, current);
+            current = liveFiles.resolveLiveFile(live, current);
         }
         if (live != null && current != null && isFirstScan && settings.startsAtEnd()) {
             try (LogFile content = LogFile.open(live)) {
                 current.startOffset = content.findLineStart(live.size());
             }
         }
-        long excludedBeforeNs =
-                isFirstScan ? takenOverNs : hasNewNames ? Math.min(log.observedNs, log.droppedIntervalsStartNs) : 0;
+        long excludedBeforeNs = isFirstScan
+                ? members.getTakenOverNs()
+                : hasNewNames ? Math.min(log.observedNs, log.droppedIntervalsStartNs) : 0;
         log.liveId = current == null ? log.liveId : current.id;
         log.isAbsent = live == null;
         if (isReplaced && previous != null && previous.hasVanished && previous.status == Status.ACTIVE) {
@@ -178,7 +180,7 @@ final class LogScan {
 
         if (current != null && (isReplaced || canBeRefilled || !current.logIds.contains(log.id))) {
             current.sequence = 0;
-            addMember(current);
+            members.addMember(current);
         }
         for (Generation member : table.listMembers(log)) {
             if (member.hasVanished) {
@@ -199,7 +201,6 @@ final class LogScan {
 
     /** Finds the file of {@code member}, and withdraws a decision that its new content contradicts. */
     private void locateMember(Generation member) throws IOException {
-        boolean wasEmpty = member.fingerprint.isEmpty() && member.size == 0;
         FileStatus before = member.file;
         LogFile open = observation.openGenerations().get(member);
         if (!matcher.locate(member) && open != null) {
@@ -217,58 +218,9 @@ final class LogScan {
         }
         boolean isArchive = member.size == Generation.UNKNOWN_SIZE || RotationNames.isArchive(member.file.path());
         if (member.status == Status.EXCLUDED && !isArchive && member.file.size() > before.size()) {
-            setStatus(member, Status.HELD, "it is named like an older rotation of " + log.path + ", but it grows", 0);
-        } else if (wasEmpty && !RotationNames.isArchive(before.path()) && isCompressed(member.file)) {
-            table.remove(member.id); // It was the temporary file of a compression, and no log.
+            members.setStatus(
+                    member, Status.HELD, "it is named like an older rotation of " + log.path + ", but it grows", 0);
         }
-    }
-
-    private static boolean isCompressed(FileStatus file) throws IOException {
-        try (LogFile content = LogFile.open(file)) {
-            return content.isCompressed();
-        } catch (AccessDeniedException e) {
-            return false;
-        }
-    }
-
-    /** A file that has left the path before a scan succeeded is a generation too. */
-    private void addOpenedFiles() throws IOException {
-        for (LogFile content : observation.openedFiles()) {
-            FileStatus file = content.getStatus();
-            if (!file.isSameFile(observation.live())
-                    && !content.isCompressedNow()
-                    && table.listByInode(file.inode()).stream().noneMatch(known -> known.file.isSameFile(file))) {
-                addOpenedFile(content);
-            }
-        }
-    }
-
-    /** An unknown inode does not prove new content: the file can be a copy, or its generation can be in an archive by now. */
-    private void addOpenedFile(LogFile content) throws IOException {
-        FileStatus file = content.getStatus();
-        String problem = null;
-        for (Match match : matcher.listMatches(content, other -> other.status != Status.COPY)) {
-            Generation other = match.generation();
-            boolean isCopy = match.isCopy() && !isForeign(other);
-            boolean isSameContent = other.previousInode == file.inode()
-                    ? match.relation() != Relation.DIVERGES
-                    : isCopy && (match.isTimed() || isNumberedCopy(match));
-            if (isSameContent && match.size() <= other.size) {
-                return;
-            } else if (isSameContent && other.isGone) {
-                other.file = file;
-                other.size = match.size();
-                addMember(other);
-                return;
-            } else if (problem == null && (isSameContent || isCopy)) {
-                problem = match.describe();
-            }
-        }
-        var generation = new Generation();
-        generation.file = file;
-        matcher.extendFingerprint(generation, content);
-        generation.size = generation.fingerprint.isEmpty() ? 0 : content.getSize();
-        setStatus(generation, problem == null ? Status.ACTIVE : Status.HELD, problem, 0);
     }
 
     private void listUndecidedFiles() throws IOException {
@@ -290,7 +242,7 @@ final class LogScan {
             hasUnreadableFiles |= isRotated && !Files.isReadable(file.path());
             Generation own = matcher.findByInode(file);
             if (own != null && table.listLogs(own).isEmpty() && isRotated) {
-                addMember(own);
+                members.addMember(own);
             }
             if (isRotated || (own != null && own.logIds.contains(log.id))) {
                 examinedFiles.add(file);
@@ -313,7 +265,7 @@ final class LogScan {
         }
         matches.sort(Comparator.<Match, Boolean>comparing(
                         match -> !match.generation().isDecided())
-                .thenComparing(match -> isForeign(match.generation()))
+                .thenComparing(match -> members.isForeign(match.generation()))
                 .thenComparing(
                         match -> !rotatedFiles.isRotated(match.file()) && !rotatedFiles.resemblesLog(match.file()))
                 .thenComparing(Match::relation)
@@ -339,14 +291,17 @@ final class LogScan {
                     : match.relation() == Relation.CONTAINS
                             && (match.isDistinctive()
                                     || (isNamed
-                                            && !isForeign(generation)
+                                            && !members.isForeign(generation)
                                             && (wasLive
                                                     || file.hasTimeOf(generation.file)
                                                     || (generation.hasVanished
                                                             && (!rotatedFiles.canBeNew(file)
                                                                     || (!match.hasRecords()
                                                                             && match.size() == generation.size))))));
-            if (isSuccessor && generation.isGone && !awaitsOtherScan(generation) && undecided.containsKey(file)) {
+            if (isSuccessor
+                    && generation.isGone
+                    && !members.awaitsOtherScan(generation)
+                    && undecided.containsKey(file)) {
                 if (match.size() < generation.size
                         && generation.hasUnshippedLines(null)
                         && generation.size != Generation.UNKNOWN_SIZE) {
@@ -357,8 +312,8 @@ final class LogScan {
                 if (wasLive && isTruncated) {
                     copyPath = file.path();
                 }
-                if (table.listLogs(generation).isEmpty() || (isNamed && !isWatched(generation))) {
-                    takeOver(generation);
+                if (table.listLogs(generation).isEmpty() || (isNamed && !members.isWatched(generation))) {
+                    members.takeOver(generation);
                 }
             }
         }
@@ -396,103 +351,6 @@ final class LogScan {
         }
     }
 
-    /** Returns the generation that a moved, restored or rewritten live file continues, or else {@code own}. */
-    private @Nullable Generation continueInLiveFile(FileStatus live, @Nullable Generation own) throws IOException {
-        for (Match match : matcher.listMatches(live, other -> other.status == Status.ACTIVE && other.isGone)) {
-            Generation other = match.generation();
-            boolean wasReplaced = other.equals(previous) && other.file.inode() != FileStatus.NO_INODE;
-            if (match.relation() == Relation.CONTAINS
-                    && !awaitsOtherScan(other)
-                    && (own == null
-                            || own.status == Status.ACTIVE
-                            || other.logIds.contains(log.id)
-                            || isNumberedCopy(match))
-                    && (match.isDistinctive()
-                            ? match.isTimed()
-                                    || isNumberedCopy(match)
-                                    || other.logIds.isEmpty()
-                                    || wasReplaced
-                                    || canBeMoved(match)
-                            : canBeMoved(match) && live.hasTimeOf(other.file))) {
-                notices.add(log.path + " is a new file that begins with the lines of "
-                        + (wasReplaced ? "the previous one" : other.file.path()) + ". Only its other lines count");
-                matcher.continueGeneration(match, own);
-                if (!isWatched(other)) {
-                    takeOver(other);
-                }
-                return other;
-            }
-        }
-        return own;
-    }
-
-    /** Returns the generation of the file at the path. {@code own} is the one with its inode. */
-    private Generation resolveLiveFile(FileStatus live, @Nullable Generation own) throws IOException {
-        String problem = null;
-        long startOffset = 0;
-        long repeatedSize = 0;
-        boolean isCopy = false;
-        for (Match match : matcher.listMatches(live, other -> other.status == Status.ACTIVE)) {
-            Generation other = match.generation();
-            if (isForeign(other) && !canBeMoved(match)) {
-                if (match.isTimed() && match.isCopy()) {
-                    notices.add(log.path + " counts as a log of its own, although " + match.describe());
-                }
-                continue;
-            }
-            boolean wasLive = other.equals(previous);
-            if (wasLive
-                    && match.isDistinctive()
-                    && !other.isGone
-                    && other.file.path().equals(log.realPath)
-                    && !live.path().equals(log.realPath)) {
-                // A link has moved to a copy. Each file keeps the lines that follow their common part.
-                long mismatch = Files.mismatch(live.path(), other.file.path());
-                try (LogFile content = LogFile.open(live)) {
-                    startOffset = content.findLineStart(mismatch < 0 ? live.size() : mismatch);
-                }
-                notices.add(live.path() + " begins with the lines of " + other.file.path()
-                        + ". Only its other lines count");
-                problem = null;
-                break;
-            } else if (problem == null
-                    && (match.isTimed()
-                            || isNumberedCopy(match)
-                            || canBeMoved(match)
-                            || (wasLive
-                                    && other.isGone
-                                    && (match.isDistinctive()
-                                            || (!isRunning
-                                                    && match.hasRecords()
-                                                    && match.relation() == Relation.CONTAINS))))) {
-                problem = match.describe();
-                isCopy = match.relation() != Relation.DIVERGES;
-                repeatedSize = match.relation() != Relation.CONTAINS
-                        ? live.size()
-                        : other.isGone ? other.getResumeOffset(null) : other.size;
-            }
-        }
-        Generation generation = own == null ? matcher.addGeneration(live, Status.ACTIVE) : own;
-        generation.startOffset = Math.max(generation.startOffset, startOffset);
-        repeatedSize = Math.min(repeatedSize, live.size());
-        if (generation.status != Status.IGNORED
-                && (generation.status != Status.HELD || generation.unprovenSinceNs != 0)) {
-            generation.repeatedSize = repeatedSize;
-            setStatus(generation, problem == null ? Status.ACTIVE : Status.HELD, problem, 0);
-        } else if (isCopy && repeatedSize > generation.repeatedSize) { // The copy was incomplete.
-            generation.repeatedSize = repeatedSize;
-            table.put(generation);
-        }
-        if (generation.status == Status.IGNORED && live.size() > generation.repeatedSize) {
-            try (LogFile content = LogFile.open(live)) {
-                generation.startOffset =
-                        Math.max(generation.startOffset, content.findLineStart(generation.repeatedSize));
-            }
-            setStatus(generation, Status.ACTIVE, null, 0);
-        }
-        return generation;
-    }
-
     /** @param predatesNames whether the file is from before the path, or its present names, were followed */
     private void classifyFile(
             FileStatus file, @Nullable Generation own, boolean predatesNames, @Nullable Generation current)
@@ -522,7 +380,8 @@ final class LogScan {
         for (Match match :
                 matcher.listMatches(file, other -> other.status != Status.COPY && (other.isDecided() || own == null))) {
             Generation other = match.generation();
-            if (isForeign(other) && (!match.isDistinctive() || rotatedFiles.hasOwnName(file))) {
+            if (members.isForeign(other)
+                    && (!match.isDistinctive() || !isRotated || isOld || rotatedFiles.hasOwnName(file))) {
                 continue;
             }
             boolean isOfLiveFile = other.equals(current);
@@ -536,11 +395,11 @@ final class LogScan {
                 return;
             } else if (match.isCopy() && canBeCopy) {
                 // While nothing watched, the live file can have been truncated and have repeated its lines.
-                boolean canBeNew = own == null
-                        && !isOld
-                        && isRotated
-                        && (isOfLiveFile ? !isRunning || isAfterRename(proof) : proof != null || other.isGone);
-                decide(file, own, canBeNew ? Status.HELD : Status.COPY, match.describe(), false);
+                boolean canBeNew = members.isForeign(other)
+                        || (own == null
+                                && isRotated
+                                && (isOfLiveFile ? !isRunning || isAfterRename(proof) : proof != null || other.isGone));
+                decide(file, own, canBeNew && !isOld ? Status.HELD : Status.COPY, match.describe(), false);
                 return;
             } else if (canBeCopy && isOfLiveFile && !match.hasRecords() && !isAfterRename(proof)) {
                 decide(file, own, Status.COPY, match.describe(), false); // It is compared again when it has records.
@@ -578,16 +437,6 @@ final class LogScan {
                             : "it can be a rotation of " + log.path + ", but --rotated does not name it",
                     true);
         }
-    }
-
-    /** Returns whether a file of a pattern repeats another, and has that file's name with a number or a date. */
-    private boolean isNumberedCopy(Match match) {
-        Path copy = match.file().path();
-        Path original = match.generation().file.path();
-        return match.isCopy()
-                && !isForeign(match.generation())
-                && RotationNames.isSameLog(copy, original)
-                && RotationNames.countNumbers(copy) > RotationNames.countNumbers(original);
     }
 
     /** Returns whether a file with few or constant lines can be the generation that it matches. */
@@ -640,63 +489,12 @@ final class LogScan {
                     file.path()
                             + " is left out, as it is older than the followed log. If it has not been counted, ship it without --follow");
         }
-        setStatus(
+        members.setStatus(
                 generation,
                 status,
                 problem,
                 !isUnproven
                         ? 0
                         : generation.unprovenSinceNs != 0 ? generation.unprovenSinceNs : FileStatus.readClockNs());
-    }
-
-    private void setStatus(Generation generation, Status status, @Nullable String problem, long unprovenSinceNs) {
-        generation.status = status;
-        generation.problem = status == Status.HELD ? problem : null;
-        generation.unprovenSinceNs = status == Status.HELD ? unprovenSinceNs : 0;
-        addMember(generation);
-    }
-
-    private void addMember(Generation generation) {
-        generation.logIds.add(log.id);
-        table.put(generation);
-    }
-
-    /** Returns whether {@code generation} belongs to other arguments only. Separate logs can have equal lines. */
-    private boolean isForeign(Generation generation) {
-        List<FollowedLog> logs = table.listLogs(generation);
-        return !logs.isEmpty() && logs.stream().noneMatch(other -> other.argument.equals(log.argument));
-    }
-
-    /** Returns whether {@code generation} belongs to this log, or to another that has a followed file. */
-    private boolean isWatched(Generation generation) {
-        return table.listLogs(generation).stream()
-                .anyMatch(other ->
-                        other.equals(log) || observation.otherLivePaths().contains(other.realPath));
-    }
-
-    /** Returns whether the log of {@code generation} has yet to search its own rotations for it. */
-    private boolean awaitsOtherScan(Generation generation) {
-        return generation.hasVanished && !generation.logIds.contains(log.id) && isWatched(generation);
-    }
-
-    /** Returns whether the file can be the live file of a path that is no longer followed, moved to another file system. */
-    private boolean canBeMoved(Match match) {
-        Generation other = match.generation();
-        return match.relation() == Relation.CONTAINS
-                && match.hasRecords()
-                && other.hasVanished
-                && isForeign(other)
-                && table.isLive(other)
-                && !isWatched(other)
-                && other.file.path().endsWith(match.file().path().getFileName());
-    }
-
-    /** Moves {@code generation} to this log from one that has lost its file. */
-    private void takeOver(Generation generation) {
-        if (isForeign(generation)) {
-            takenOverNs = Math.min(takenOverNs, generation.file.modifiedNs());
-            generation.logIds.clear();
-        }
-        addMember(generation);
     }
 }

@@ -24,7 +24,7 @@ final class PipeReader implements LineReader.Input {
 
     /**
      * @param pipe can be compressed
-     * @param isStopped ends the input after a block of whole lines, so that no line is taken from the pipe and not shipped
+     * @param isStopped ends the input at the next line feed, so that no line is taken from the pipe and not shipped
      */
     PipeReader(InputStream pipe, BooleanSupplier isStopped) {
         thread = new Thread(() -> copyBlocks(pipe, isStopped), "edgetopk-pipe");
@@ -62,13 +62,10 @@ final class PipeReader implements LineReader.Input {
 
     private void copyBlocks(InputStream pipe, BooleanSupplier isStopped) {
         try {
-            try (var content = new InputDecoder(pipe)) {
+            try (var content = new InputDecoder(new StoppableInput(pipe, isStopped))) {
                 byte[] buffer = new byte[BLOCK_SIZE];
-                boolean isAtLineStart = true;
-                for (int count = 0; count >= 0 && !(isAtLineStart && isStopped.getAsBoolean()); ) {
-                    count = content.read(buffer);
+                for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
                     if (count > 0) {
-                        isAtLineStart = buffer[count - 1] == '\n';
                         blocks.put(ByteBuffer.wrap(Arrays.copyOf(buffer, count)));
                     }
                 }
@@ -80,6 +77,28 @@ final class PipeReader implements LineReader.Input {
             blocks.put(ByteBuffer.allocate(0));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** After the stop it reads single bytes, as a writer with a buffer ends hardly any write with a line. */
+    private static final class StoppableInput extends BulkInputStream {
+        private final InputStream pipe;
+        private final BooleanSupplier isStopped;
+        private boolean isAtLineStart = true;
+
+        StoppableInput(InputStream pipe, BooleanSupplier isStopped) {
+            this.pipe = pipe;
+            this.isStopped = isStopped;
+        }
+
+        @Override
+        public int read(byte[] target, int start, int length) throws IOException {
+            boolean isStopping = isStopped.getAsBoolean();
+            int count = isStopping && isAtLineStart
+                    ? -1
+                    : pipe.read(target, start, isStopping ? Math.min(1, length) : length);
+            isAtLineStart = count > 0 ? target[start + count - 1] == '\n' : isAtLineStart;
+            return count;
         }
     }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,44 @@ final class PrecedingContext {
     private static final int MAX_FILE_COUNT = 100;
 
     /** {@code unreadFile} is null if {@code position} is the last that can be known. */
-    private record Source(@Nullable FileStatus unreadFile, SavedPosition position) {}
+    private record Source(@Nullable FileStatus unreadFile, SavedPosition position, boolean isHeld) {}
 
-    private PrecedingContext() {}
+    private final Generation generation;
+    private final FileTable table;
+    private final LogFormat format;
+    private @Nullable List<Source> readSources;
+    private @Nullable String context;
+    private boolean isAmbiguous;
 
-    /** Returns the {@link ReadPosition#header} at the end of the generation before {@code generation}. */
-    static @Nullable String findContext(Generation generation, FileTable table, LogFormat format) throws IOException {
-        return findContext(table.compute(() -> listSources(generation, table)), format);
+    PrecedingContext(Generation generation, FileTable table, LogFormat format) {
+        this.generation = generation;
+        this.table = table;
+        this.format = format;
+    }
+
+    /** Reads the earlier generations, unless they are unchanged. Returns false if the decision about a held one changes the header. */
+    boolean tryResolve() throws IOException {
+        List<Source> sources = table.compute(() -> listSources(generation, table));
+        if (!sources.equals(readSources)) {
+            List<Source> decided =
+                    sources.stream().filter(source -> !source.isHeld()).toList();
+            context = findContext(decided, format);
+            isAmbiguous = format.hasHeader()
+                    && decided.size() < sources.size()
+                    && !Objects.equals(context, findContext(sources, format));
+            readSources = sources;
+        }
+        return !isAmbiguous;
+    }
+
+    boolean isAmbiguous() {
+        return isAmbiguous;
+    }
+
+    /** Returns the {@link ReadPosition#header} at the end of the previous generation, as {@link #tryResolve} has found it. */
+    @Nullable
+    String getContext() {
+        return context;
     }
 
     /** Returns the context at the end of the first of {@code sources}, which can depend on the others. */
@@ -75,19 +107,22 @@ final class PrecedingContext {
                             .sorted(Comparator.comparingLong(FileStatus::modifiedNs)
                                     .reversed())
                             .limit(MAX_FILE_COUNT)
-                            .map(file -> new Source(file, SavedPosition.START))
+                            .map(file -> new Source(file, SavedPosition.START, false))
                             .toList();
         }
         return table.getGenerations().stream()
                 .filter(other ->
                         other.sequence < generation.sequence && !Collections.disjoint(other.logIds, generation.logIds))
-                .filter(other -> other.status == Status.ACTIVE || other.status == Status.EXCLUDED)
+                .filter(other -> other.status != Status.COPY && other.status != Status.IGNORED)
                 .sorted(Comparator.comparingLong(other -> -other.sequence))
                 .limit(MAX_FILE_COUNT)
                 .map(other -> {
                     Progress progress = other.findProgress(null);
                     SavedPosition position = progress == null ? SavedPosition.START : progress.position;
-                    return new Source(other.isGone || position.offset() >= other.size ? null : other.file, position);
+                    return new Source(
+                            other.isGone || position.offset() >= other.size ? null : other.file,
+                            position,
+                            other.status == Status.HELD);
                 })
                 .toList();
     }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,5 +103,34 @@ class FileTableTest {
         generation.fingerprint = new Fingerprint(0, head, head.length(), 0, 0);
         table.update(() -> table.put(generation));
         return generation;
+    }
+
+    @Test
+    void continuesATableOfVersion5AndReplacesItAtItsFirstChange() throws IOException {
+        Path path = Files.copy(Path.of("src/test/resources/ship-state-v5.files"), directory.resolve("files"));
+        assertThat(new HeldFiles(directory).listProblems())
+                .singleElement()
+                .asString()
+                .contains("access.log.7 is held");
+        assertThat(path).content().startsWith("edgetopk ship state, version 5");
+        var table = new FileTable(directory);
+        addGeneration(table, "new");
+        assertThat(path).content().startsWith("edgetopk ship state, version 6");
+        var reopened = new FileTable(directory);
+        reopened.update(() -> assertThat(reopened.getGenerations())
+                .filteredOn(generation -> generation.fingerprint.head().startsWith("first"))
+                .singleElement()
+                .satisfies(generation ->
+                        assertThat(generation.getResumeOffset(null)).isEqualTo("first\n".length())));
+        assertThat(new HeldFiles(directory).listProblems()).hasSize(1);
+    }
+
+    @Test
+    void keepsACheckpointBeforeTheNulsOfAPowerLoss() throws IOException {
+        String streamId = UUID.randomUUID().toString();
+        var checkpoints = new Checkpoints(directory, "log");
+        checkpoints.add(5, streamId, 0, 100);
+        Files.write(TestLog.listDirectory(directory).get(0), new byte[64], StandardOpenOption.APPEND);
+        assertThat(checkpoints.readCut(5).offsets()).containsEntry(streamId, 100L);
     }
 }

@@ -176,12 +176,4 @@ class FollowedPatternTest extends ShipTestBase {
         log.append(C);
         assertComplete(A + B + C);
     }
-
-    private void followPattern(String pattern) {
-        follower = new TestFollower(client, settings, resolve(pattern).normalize());
-    }
-
-    private Path resolve(String name) {
-        return log.getPath("").resolveSibling(name);
-    }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,5 +139,25 @@ class LegacyStateTest extends ShipTestBase {
             String key = index < savedKeys.size() ? savedKeys.get(index) : "pending";
             client.send(producerId, index + 1, ("\n" + key + "\n").getBytes(UTF_8));
         }
+    }
+
+    /** An earlier release had not begun the rotated file, so the import has no fingerprint for it. */
+    @Test
+    void findsTheArchiveOfAnImportedFileThatWasNeverRead() throws IOException {
+        log.append(A);
+        assertComplete(A);
+        follower.close();
+        log.appendTo(".1", B);
+        FileStatus queued = FileStatus.read(log.getPath(".1"));
+        var table = new FileTable(settings.stateDirectory());
+        table.update(() -> {
+            var generation = new Generation();
+            generation.file = queued.withUnknownSize();
+            generation.size = queued.size();
+            generation.logIds.add(table.getLogs().iterator().next().id);
+            table.put(generation);
+        });
+        log.compress(".1");
+        assertComplete(A + B);
     }
 }

@@ -240,9 +240,8 @@ class LineContextTest extends ShipTestBase {
         assertCounted("/a");
     }
 
-    /** Asserts the symptom of a known issue: the header of a held generation is not inherited. */
     @Test
-    void knownBugFileWithoutAHeaderSkipsTheHeaderOfAHeldFile() throws IOException {
+    void fileWithoutAHeaderWaitsForTheDecisionAboutAHeldFileWithAnotherHeader() throws IOException {
         configure("format=csv&key_field=path", false);
         log.append("path,bytes\n/a,512\n");
         assertFollowed("/a");
@@ -250,7 +249,9 @@ class LineContextTest extends ShipTestBase {
         Files.move(log.getPath(""), log.getPath(".1"));
         log.appendTo(".2", "bytes,path\n512,/b\n");
         log.append("256,/c\n128,/d\n");
-        assertHeld("/a\n256\n128", "access.log.2");
+        assertHeld("/a", "access.log.2");
+        adoptFile(".2");
+        assertComplete("/a\n/b\n/c\n/d");
     }
 
     /** Asserts the symptom of a known issue: nothing tells such a header from a row. */

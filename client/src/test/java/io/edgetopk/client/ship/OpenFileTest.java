@@ -73,14 +73,31 @@ class OpenFileTest extends ShipTestBase {
         assertThat(site.getKeys()).isEqualTo((lines + B).lines().toList());
     }
 
-    /** Asserts the symptom of a known issue: a closed file cannot be found in a directory that nothing names. */
-    @Test
-    void knownBugLateLinesOfAFileInAnUnknownDirectoryAreLost() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "first\n"})
+    void readsAFileInAnUnknownDirectoryUntilItsWriterUsesTheNextFile(String firstLines) throws IOException {
         rotationWait = Duration.ZERO;
         configure("format=keys", false);
+        log.append(firstLines);
+        assertComplete(firstLines);
+        TestLog moved = moveToOtherDirectory();
+        assertComplete(firstLines);
+        moved.append(B);
+        assertComplete(firstLines + B);
+        log.append(C);
+        assertComplete(firstLines + B + C);
+        assertThat(follower.getOpenFileCount()).isOne();
+    }
+
+    /** Asserts the symptom of a known issue: nothing tells such a file from that of a deleted pod, which must be closed. */
+    @Test
+    void knownBugLateLinesAreLostIfThePathOfAPatternHasNoNextFile() throws IOException {
+        rotationWait = Duration.ZERO;
+        configure("format=keys", false);
+        follower = new TestFollower(client, settings, log.getPath("*"));
         log.append(A);
         assertComplete(A);
-        TestLog moved = moveToOtherDirectory();
+        var moved = new TestLog(Files.move(log.getPath(""), directory.resolve("moved")));
         assertComplete(A);
         moved.append(B);
         assertComplete(A);

@@ -85,6 +85,14 @@ abstract class ShipTestBase {
         configure(settings.format().toQuery(), settings.startsAtEnd());
     }
 
+    void followPattern(String pattern) {
+        follower = new TestFollower(client, settings, resolve(pattern).normalize());
+    }
+
+    Path resolve(String name) {
+        return log.getPath("").resolveSibling(name);
+    }
+
     HeldFiles getHeldFiles() throws IOException {
         return new HeldFiles(directory.resolve("state"));
     }

@@ -60,6 +60,10 @@ final class TestFollower implements Closeable {
         }
     }
 
+    int getOpenFileCount() {
+        return follower.getWatcher().getCursors().size();
+    }
+
     void reportSenders() throws IOException {
         follower.reportSenders();
     }

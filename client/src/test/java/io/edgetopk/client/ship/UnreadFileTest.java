@@ -1,0 +1,65 @@
+package io.edgetopk.client.ship;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** Files whose content is unknown, which is neither empty nor finished. */
+class UnreadFileTest extends ShipTestBase {
+    @Test
+    void countsARotationThatBecomesReadable() throws IOException {
+        log.append(A);
+        assertComplete(A);
+        follower.close();
+        log.rotateByRename();
+        log.append(B);
+        log.rotateByRename();
+        try (var hook = new FileAccessHook(directory.toRealPath())) {
+            hook.denyReading(log.getPath(".1"));
+            assertHeld(A, "access.log.1");
+        }
+        assertComplete(A + B);
+    }
+
+    @Test
+    void continuesALiveFileThatReturnsAfterItWasIgnored() throws IOException {
+        log.append(A);
+        assertComplete(A);
+        follower.close();
+        Path away = Files.move(log.getPath(""), directory.resolve("away"));
+        assertHeld(A, "access.log");
+        ignoreFile("");
+        Files.move(away, log.getPath(""));
+        log.append(B);
+        assertComplete(A + B);
+    }
+
+    @Test
+    void birthTimeTellsAnEmptyFileFromTheNextWithItsInode() {
+        var first = new FileStatus(log.getPath(""), 7, 0, 100, 100);
+        assertThat(first.isSameFile(new FileStatus(log.getPath(""), 7, 0, 200, 200)))
+                .isFalse();
+        assertThat(first.withoutBirthTime().isSameFile(new FileStatus(log.getPath(""), 7, 5, 50, 200)))
+                .isTrue();
+    }
+
+    @Test
+    void stoppedPipeShipsEveryLineThatItHasTaken() throws IOException {
+        String lines = A + B;
+        var pipe = new ByteArrayInputStream(lines.getBytes(UTF_8)) {
+            @Override
+            public synchronized int read(byte[] target, int start, int length) {
+                shipper.requestStop();
+                return super.read(target, start, Math.min(length, A.length() - 3));
+            }
+        };
+        shipper.shipStream("pipe", pipe);
+        assertCounted(A);
+        assertThat(pipe.readAllBytes()).asString(UTF_8).isEqualTo(B);
+    }
+}
