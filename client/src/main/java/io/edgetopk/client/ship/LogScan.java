@@ -202,6 +202,8 @@ final class LogScan {
     /** Finds the file of {@code member}, and withdraws a decision that its new content contradicts. */
     private void locateMember(Generation member) throws IOException {
         FileStatus before = member.file;
+        boolean isUncompared =
+                member.status == Status.ACTIVE && !member.hasRecords && member.getResumeOffset(null) == 0;
         LogFile open = observation.openGenerations().get(member);
         if (!matcher.locate(member) && open != null) {
             matcher.readVanishedFile(member, open);
@@ -220,6 +222,13 @@ final class LogScan {
         if (member.status == Status.EXCLUDED && !isArchive && member.file.size() > before.size()) {
             members.setStatus(
                     member, Status.HELD, "it is named like an older rotation of " + log.path + ", but it grows", 0);
+        } else if (isUncompared && member.hasRecords && !member.file.isSameFile(observation.live())) {
+            matcher
+                    .listMatches(member.file, other -> other.status == Status.ACTIVE && !members.isForeign(other))
+                    .stream()
+                    .filter(match -> match.isTimed() && match.isCopy())
+                    .findFirst()
+                    .ifPresent(match -> members.setStatus(member, Status.HELD, match.describe(), 0));
         }
     }
 

@@ -38,6 +38,7 @@ final class LogrotateModel {
             Compression compression,
             boolean hasOlddir,
             boolean hasDateext,
+            boolean hasExtension,
             boolean hasSharedscripts,
             boolean hasNotifempty,
             int rotateCount) {
@@ -47,6 +48,7 @@ final class LogrotateModel {
                     List.of(Compression.values()).get(random.nextInt(3)),
                     random.nextInt(3) == 0,
                     random.nextInt(3) == 0,
+                    random.nextInt(4) == 0,
                     random.nextBoolean(),
                     random.nextBoolean(),
                     2 + random.nextInt(4));
@@ -183,8 +185,8 @@ final class LogrotateModel {
         }
         for (int index = rule.hasDateext() ? 0 : log.rotatedFiles.size(); index > 0; index--) {
             RotatedFile file = log.rotatedFiles.get(index - 1);
-            Path target =
-                    getRotatedPath(log, "." + (index + 1) + (rule.compression() == Compression.NONE ? "" : ".gz"));
+            Path target = Path.of(
+                    getRotatedPath(log, "." + (index + 1)) + (rule.compression() == Compression.NONE ? "" : ".gz"));
             queueStep("shift to " + target.getFileName(), () -> file.path = Files.move(file.path, target));
         }
     }
@@ -249,7 +251,9 @@ final class LogrotateModel {
     }
 
     private Path getRotatedPath(Log log, String suffix) {
-        return log.path.resolveSibling((rule.hasOlddir() ? "old/" : "") + log.path.getFileName() + suffix);
+        String name = log.path.getFileName().toString();
+        return log.path.resolveSibling((rule.hasOlddir() ? "old/" : "")
+                + (rule.hasExtension() ? name.replaceFirst("\\.log$", suffix + ".log") : name + suffix));
     }
 
     private void queueStep(String description, Step step) {

@@ -181,4 +181,27 @@ class PatternFilesTest extends ShipTestBase {
         log.append(C);
         assertComplete(A + B + C);
     }
+
+    @Test
+    void holdsAFileThatWasEmptyAtThePathAndRepeatsAnotherAfterItsRotation() throws IOException {
+        configure("format=combined", false);
+        followPattern("*.log");
+        var copy = new TestLog(resolve("backup.log"));
+        copy.append("");
+        log.append(createRequests("/a"));
+        assertComplete(listKeys("/a"));
+        copy.append(createRequests("/a"));
+        copy.rotateByRename();
+        assertHeld(listKeys("/a"), "backup.log.1");
+    }
+
+    /** Asserts the symptom of a known issue: without {@code --rotated}, such a copy is a log of the pattern. */
+    @Test
+    void knownBugCopyOfAFewLinesCountsAgainIfThePatternMatchesItsName() throws IOException {
+        followPattern("*.log");
+        log.append("a\n");
+        assertComplete("a\n");
+        Files.copy(log.getPath(""), resolve("access.1.log"));
+        assertComplete("a\na\n");
+    }
 }

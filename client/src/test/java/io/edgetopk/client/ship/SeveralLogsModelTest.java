@@ -155,7 +155,8 @@ class SeveralLogsModelTest {
         }
         if (hasPattern) {
             arguments.clear();
-            arguments.add(logDirectory.resolve("*" + FOLLOWED_SUFFIX + (random.nextInt(3) == 0 ? "*" : "")));
+            arguments.add(logDirectory.resolve(
+                    List.of("*.access.log", "*.access.log*", "*.access*.log").get(random.nextInt(3))));
         }
         settings = new ShipSettings(
                 LogFormat.fromQuery(hasTimes ? "format=combined" : "format=keys"),
@@ -163,7 +164,7 @@ class SeveralLogsModelTest {
                 random.nextBoolean() ? Duration.ZERO : Duration.ofHours(1),
                 false,
                 false,
-                rule.hasOlddir() ? List.of("old/*") : List.of(),
+                rule.hasOlddir() ? List.of("old/*") : rule.hasExtension() ? List.of("*.access[.-]*.log*") : List.of(),
                 notice -> history.add("  notice: " + notice));
         history.add("%s %s hasTimes=%s interleavingPercent=%d rotationWait=%s %s"
                 .formatted(rule, content, hasTimes, interleavingPercent, settings.rotationWait(), arguments));
@@ -332,7 +333,9 @@ class SeveralLogsModelTest {
         }
         for (Path parent : List.of(logDirectory, logDirectory.resolve("old"))) {
             for (Path path : TestLog.listDirectory(parent)) {
-                if (!path.toString().endsWith(".log") && random.nextBoolean()) {
+                if (model.getLogs().stream().noneMatch(log -> log.path.equals(path))
+                        && !path.toString().endsWith(FOLLOWED_SUFFIX)
+                        && random.nextBoolean()) {
                     hook.denyReading(path);
                     unreadablePaths.add(path);
                     history.add("deny reading " + path.getFileName());
