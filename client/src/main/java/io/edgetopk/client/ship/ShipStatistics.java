@@ -100,13 +100,6 @@ public final class ShipStatistics {
         reportRejectedLine(name, batch, line, cause);
     }
 
-    /** {@code location} names a record that is in no batch. */
-    synchronized void addRejectedRecord(String location, String cause) {
-        if (rejectedByCause.merge(cause, 1L, Long::sum) <= REPORTED_LINES_PER_CAUSE) {
-            noticeListener.accept(location + ": rejected, " + cause);
-        }
-    }
-
     /** Records the problem of a batch that has nothing to send. */
     synchronized void addSkippedBatch(String name, Batch batch) {
         if (batch.problem() != null && batch.getSize() == 0 && batch.getLineCount() > 0) {
