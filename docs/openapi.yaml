@@ -161,8 +161,9 @@ paths:
                   clock_ms: {type: integer, minimum: 0, description: "The monotonic clock of that process, for `/v1/senders/{id}`."}
                   kept_logs:
                     type: object
-                    description: By the id of an earlier log of this site, the watermark up to which it still counts.
+                    description: By the id of an ended log of any site, the watermark up to which it still counts.
                     additionalProperties: {$ref: "#/components/schemas/Count"}
+                  kept_before_ms: {type: integer, format: int64, description: "After a reset or a merge: one of those logs can have had this site's input before this time."}
                   positions:
                     type: array
                     description: In the order of `streams`.
@@ -1339,7 +1340,7 @@ components:
               watermark: {$ref: "#/components/schemas/Count"}
               gaps:
                 type: array
-                description: Positions that are not counted, and may have records of the interval.
+                description: Positions that are not counted, and may have records of the interval. An empty range marks counted records whose times may be wrong.
                 items:
                   type: object
                   required: [first, last]
