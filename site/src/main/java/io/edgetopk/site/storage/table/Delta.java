@@ -9,8 +9,8 @@ import java.util.List;
  * <p>Each entry is two varints: the distance from the previous id, and the amount, which is positive. Ids ascend.
  */
 public final class Delta {
-    /** An estimate of the heap that a delta and the collections that hold it take besides the entries. */
-    public static final long OVERHEAD_BYTES = 128;
+    /** An estimate of the heap that a delta and the collections that hold it take besides the entries, during a spill. */
+    public static final long OVERHEAD_BYTES = 192;
 
     public static final Delta EMPTY = new Delta(new byte[0], 0, 0);
 
