@@ -2,6 +2,7 @@ package io.edgetopk.coordinator.replication;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.edgetopk.coordinator.replication.PeerMethods.MembershipRequest;
+import io.edgetopk.coordinator.replication.patch.EmptyLogVoter;
 import io.edgetopk.files.SharedMemoryRecord;
 import java.io.Closeable;
 import java.io.IOException;
@@ -378,6 +379,7 @@ public final class RaftReplica implements Closeable {
                         this::proposeCommand,
                         this::changeMembership,
                         peerCalls))
+                .intercept(new EmptyLogVoter(() -> recovery.isFenceTrusted()))
                 .intercept(new RequestFilter(this::findRefusal));
         interceptors.forEach(builder::intercept);
         return builder;

@@ -35,6 +35,7 @@ final class ReplicaRecovery {
     private long fenceTimeMs;
     private volatile RecoveryState startState = RecoveryState.UNVERIFIED;
     private volatile boolean isRecovered;
+    private volatile boolean isForced;
     private volatile String waitReason = "has not probed its peers yet";
 
     ReplicaRecovery(RestartGate gate, FenceRecord record, ReplicaSettings settings) {
@@ -50,6 +51,11 @@ final class ReplicaRecovery {
 
     RecoveryState getState() {
         return isRecovered ? RecoveryState.RECOVERED : startState;
+    }
+
+    /** Returns true if the fence holds even after the loss of a majority of the disks, or an operator has accepted it. */
+    boolean isFenceTrusted() {
+        return isForced || startState == RecoveryState.CONTINUOUS;
     }
 
     /** Returns why the replica has no fence, or empty if it has one. */
@@ -104,6 +110,7 @@ final class ReplicaRecovery {
             Fence covering = Fence.coverReports(self, peers);
             long term = Math.max(covering.term(), Instant.now().getEpochSecond());
             termSetter.accept(term);
+            isForced = true;
             installFence(new Fence(term, covering.lastEntry()), self, peers);
         }
         return refusal.map(reason -> "replica " + self.id() + " " + reason);

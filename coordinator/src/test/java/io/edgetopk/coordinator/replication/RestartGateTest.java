@@ -103,6 +103,38 @@ class RestartGateTest {
     }
 
     @Test
+    void emptyDiskElectsASuccessorBeforeItsFirstEntry() throws Exception {
+        group.startGroup("a", "b", "c");
+        group.writeValue("a", "committed");
+        String leader = group.awaitLeader();
+        String intact = group.getOtherPeers(leader).get(0);
+        String emptied = group.getOtherPeers(leader).get(1);
+        group.readValues(leader);
+        group.readValues(intact);
+        group.blockAppends(emptied);
+        restartWithEmptyDisk(emptied);
+        TestGroup.retryUntilSuccess(
+                () -> group.getReplica(emptied).createReport().fence());
+        group.stopReplica(leader);
+        group.unblockAppends(emptied);
+
+        assertThat(group.readValues(intact)).containsExactly("committed");
+        assertThat(group.readValues(emptied)).containsExactly("committed");
+    }
+
+    @Test
+    void forcedEmptyDiskElectsTheOnlyOtherReplica() throws Exception {
+        group.startGroup("a", "b", "c");
+        group.stopReplica("c");
+        group.writeValue("a", "committed");
+        group.readValues("a");
+        restartWithEmptyDisk("b");
+
+        assertThat(group.getReplica("b").forceRecovery()).isEmpty();
+        assertThat(group.readValues("b")).containsExactly("committed");
+    }
+
+    @Test
     void twoReplicasRestartWhileTheThirdIsDown() throws Exception {
         group.startGroup("a", "b", "c");
         group.stopReplica("c");
@@ -386,6 +418,13 @@ class RestartGateTest {
         } else {
             group.deleteDisk("b");
         }
+    }
+
+    private void restartWithEmptyDisk(String id) throws IOException {
+        group.stopReplica(id);
+        group.simulateReboot(id);
+        group.deleteDisk(id);
+        group.startReplica(id);
     }
 
     private void assertNoReplicaServes(String... ids) {

@@ -8,6 +8,7 @@
  *   <li>{@link TransferGuard}: RATIS-2834.
  *   <li>{@link ElectionSwitch}: RATIS-2645 for its stalled candidate. Its other methods have no public equivalent.
  *   <li>{@link MetadataFiles}: related to RATIS-2645, whose fix stops the server.
+ *   <li>{@link EmptyLogVoter} lifts a guard of Ratis where the restart gate replaces it.
  *   <li>No known upstream issue: {@link AppendBuffer}, {@link LogSegments}, {@link NonMemberVoter}, {@link
  *       PeerChannels}, {@link SnapshotFlowControl} and {@link TornLogTail}.
  * </ul>
