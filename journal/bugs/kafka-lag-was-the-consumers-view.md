@@ -11,6 +11,8 @@ its metadata every 2 s. The sample ends when no partition lags. The stream and t
 **What the model found in the first fix.** A partition that was truncated and had regrown to exactly the shipped offset was reported as complete before the consumer had checked its epoch.
 An end is now requested only for a checked position.
 
+With two real brokers, one of them stopped, paused or killed, only its partition lagged, and a record of the other took at most 0.7 s. `--dry-run` then waits 15 s for that partition.
+
 **Cost.** A long transaction delays the closing of periods. A marker without a following record costs an empty request to the site.
 
 **Test.** `KafkaModelTest`, `KafkaShipperTest.partitionWithoutALeaderLagsAlone`, `ShipKafkaIT.lagsBehindAnOpenTransactionReadsAnAddedPartitionAndFlagsDeletedRecords`.
