@@ -35,9 +35,4 @@ public enum HeapShare {
     public long computeBytes(long heapBytes) {
         return heapBytes / divisor;
     }
-
-    /** Returns the share of this process's heap. */
-    public long getBytes() {
-        return computeBytes(Runtime.getRuntime().maxMemory());
-    }
 }

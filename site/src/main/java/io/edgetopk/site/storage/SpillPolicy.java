@@ -79,6 +79,7 @@ final class SpillPolicy {
 
     /** Call it before each {@link #pollSpill}, and also while a spill is running. */
     void recordHeapSize() {
+        counts.limitCaches(settings.getCacheHeapBytes());
         minAvailablePageBytes = Math.min(minAvailablePageBytes, settings.getAvailablePageBytes());
     }
 
@@ -111,7 +112,8 @@ final class SpillPolicy {
     }
 
     boolean isAtMemoryLimit() {
-        return counts.getUsedBytes() >= getTableBytes() || counts.getHeapBytes() >= 2 * MAX_DELTA_BYTES;
+        long maxNextTableBytes = settings.isHeapNearlyFull() ? MAX_DELTA_BYTES / 4 : MAX_DELTA_BYTES;
+        return counts.getUsedBytes() >= getTableBytes() || counts.getHeapBytes() >= MAX_DELTA_BYTES + maxNextTableBytes;
     }
 
     /** Pacing the new table by the spill's progress turns one long wait at the memory limit into many short ones. */

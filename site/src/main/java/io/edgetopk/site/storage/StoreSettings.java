@@ -62,7 +62,13 @@ public record StoreSettings(
 
     /** Returns the heap of which the caches may have their shares. On a large machine {@code -Xmx} is far above the memory limit. */
     long getCacheHeapBytes() {
-        return Math.max(MIN_CACHE_HEAP_BYTES, tableBytes + PROCESS_RESERVE_BYTES);
+        long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), Math.max(MIN_CACHE_HEAP_BYTES, tableBytes + PROCESS_RESERVE_BYTES));
+        return isHeapNearlyFull() ? heapBytes / 4 : heapBytes;
+    }
+
+    /** The heap's shares sum to more than all of it, so those that can give way do so from here on. */
+    boolean isHeapNearlyFull() {
+        return processHeapBytes.getAsLong() > Runtime.getRuntime().maxMemory() / 8 * 7;
     }
 
     /** Returns the size of the {@link DiskReserve}: 1 MiB in production, and less beside smaller log segments. */

@@ -76,6 +76,17 @@ final class HeapAccountingTest {
         }
     }
 
+    @Test
+    void cachesFollowTheMemoryLimitAndGiveWayInANearlyFullHeap() {
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+        StoreSettings settings = StoreSettings.forMemoryLimit(1L << 30);
+
+        assertThat(settings.withProcessHeap(() -> maxHeapBytes / 2).getCacheHeapBytes())
+                .isEqualTo(Math.min(maxHeapBytes, 1L << 30));
+        assertThat(settings.withProcessHeap(() -> maxHeapBytes).getCacheHeapBytes())
+                .isEqualTo(Math.min(maxHeapBytes, 1L << 30) / 4);
+    }
+
     /** Returns the number of batches. The spill is left running. */
     private static int commitUntilSpill(StoreFixture fixture, int spillCount) {
         int batchCount = 0;

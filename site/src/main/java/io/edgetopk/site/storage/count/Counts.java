@@ -75,7 +75,7 @@ public final class Counts implements Closeable {
         return Math.min(512 << 20, HeapShare.DELTAS.computeBytes(heapBytes));
     }
 
-    /** Sizes the caches and buffers as if the heap had at most {@code maxHeapBytes}. */
+    /** Sizes the caches and buffers as if the heap had {@code maxHeapBytes}. */
     public void limitCaches(long maxHeapBytes) {
         context.shares().limitCaches(maxHeapBytes);
     }

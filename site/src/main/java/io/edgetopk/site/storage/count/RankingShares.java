@@ -28,8 +28,10 @@ final class RankingShares {
 
     /** See {@link Counts#limitCaches}. */
     void limitCaches(long maxHeapBytes) {
-        cacheHeapBytes = Math.min(heapBytes, maxHeapBytes);
-        coldCounts.setLimit(HeapShare.COLD_COUNTS.computeBytes(cacheHeapBytes));
+        if (maxHeapBytes != cacheHeapBytes) {
+            cacheHeapBytes = maxHeapBytes;
+            coldCounts.setLimit(HeapShare.COLD_COUNTS.computeBytes(maxHeapBytes));
+        }
     }
 
     void setCounts(int newRankingCount, int newBufferCount) {

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * <p>A batch whose values exceed a multiple of its body, or {@link HeapShare#RETAINED_FIELDS}, is not retained.
  */
 public final class FieldBuffer {
+    static final long MAX_CAPACITY = HeapShare.RETAINED_FIELDS.computeBytes(Runtime.getRuntime().maxMemory());
+
     /** Fields can overlap, as {@code key}, {@code target} and {@code path} do. */
     private static final int MAX_BYTES_PER_BODY_BYTE = 4;
 
@@ -115,7 +117,7 @@ public final class FieldBuffer {
     private boolean tryStartChunk(int recordStart, int byteCount) {
         if (isOversized
                 || fullLength + length + byteCount > maxLength
-                || capacity >= HeapShare.RETAINED_FIELDS.getBytes()) {
+                || capacity >= MAX_CAPACITY) {
             isOversized = true;
             release();
             return false;

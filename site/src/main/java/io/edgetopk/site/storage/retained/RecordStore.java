@@ -33,7 +33,7 @@ final class RecordStore implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RecordStore.class);
 
     /** About a second of records at 200,000 a second. A larger batch is taken while the queue is empty. */
-    private static final long MAX_QUEUED_BYTES = Math.min(48 << 20, HeapShare.RETAINED_FIELDS.getBytes());
+    private static final long MAX_QUEUED_BYTES = Math.min(48 << 20, FieldBuffer.MAX_CAPACITY);
 
     // A segment is deleted whole, so each holds a small part of the time and of the size.
     private static final int SEGMENTS_PER_RETENTION = 60;

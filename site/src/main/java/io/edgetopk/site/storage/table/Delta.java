@@ -10,7 +10,7 @@ import java.util.List;
  */
 public final class Delta {
     /** An estimate of the heap that a delta and the collections that hold it take besides the entries, during a spill. */
-    public static final long OVERHEAD_BYTES = 192;
+    public static final long OVERHEAD_BYTES = 256;
 
     public static final Delta EMPTY = new Delta(new byte[0], 0, 0);
 
