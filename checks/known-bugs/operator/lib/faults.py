@@ -97,3 +97,46 @@ def measure_delay(cluster, replica_id):
 
     wait_until(f"watermark={watermark} at {replica_id}", is_counted, 90)
     return time.monotonic() - start_time
+
+
+def start_coordinator_with_clock(cluster, offset_s):
+    environment = cluster.environment
+    cluster.environment = {**environment, **create_clock_environment(offset_s)}
+    cluster.start_coordinator("c1")
+    cluster.environment = environment
+
+
+def restart_coordinator(cluster):
+    cluster.stop_node("c1")
+    cluster.start_coordinator("c1")
+    cluster.wait_until_ready("c1")
+
+
+def start_cluster_with_clock(cluster, site_ids, offset_s):
+    """Starts a cluster in which only the coordinator's clock is shifted by offset_s."""
+    start_coordinator_with_clock(cluster, offset_s)
+    for site_id in site_ids:
+        cluster.start_site(site_id, [])
+    cluster.initialize_cluster()
+    cluster.wait_until_ready(*site_ids, "c1")
+
+
+def send_records(cluster, site_id, records):
+    status, reply = post_body(cluster, site_id, "".join(json.dumps(record) + "\n" for record in records), "application/x-ndjson")
+    if status != 200:
+        raise HarnessError(f"site {site_id} answered status={status} body={reply}")
+
+
+def retain_fields(cluster, fields):
+    cluster.run_admin_command("records", "retain", "--fields", fields)
+
+
+def start_query(cluster, **fields):
+    status, body = send_request(cluster.get_port("c1"), "POST", "/v1/queries", json.dumps({"from": "20m", **fields}))
+    if status != 200:
+        raise HarnessError(f"the query {fields} got status={status} body={body}")
+    return f"/v1/queries/{body['id']}"
+
+
+def wait_for_total(cluster, ranking_name, total):
+    return cluster.wait_for_answer(f"/v1/rankings/{ranking_name}", f"{ranking_name} has total={total}", lambda answer: answer["total"] == total)
