@@ -10,6 +10,7 @@ import io.edgetopk.protocol.FormatVersion;
 import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.LateSite;
 import io.edgetopk.protocol.Output;
+import io.edgetopk.protocol.codec.ByteSource;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorProtocol;
 import io.edgetopk.protocol.coordinator.NamedToken;
@@ -179,11 +180,11 @@ public final class CoordinatorProtocolDriver implements ReplicatedStateMachine, 
     public Stream<byte[]> captureSnapshot() {
         Stream<byte[]> protocolChunks = callAndWait(protocol::captureSnapshot);
         AppliedState state = recentStates.getLatest();
-        return Stream.concat(Stream.of(state).map(TrendSnapshot::encodeTrends), protocolChunks);
+        return Stream.concat(Stream.of(state).mapMulti(TrendSnapshot::encodeTrends), protocolChunks);
     }
 
     @Override
-    public void restoreSnapshot(long logIndex, byte[] snapshot) {
+    public void restoreSnapshot(long logIndex, ByteSource snapshot) {
         callAndWait(() -> {
             TrendSnapshot decoded = TrendSnapshot.decodeSnapshot(snapshot);
             protocol.restoreSnapshot(decoded.protocolSnapshot());
