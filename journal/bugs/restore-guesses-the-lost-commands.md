@@ -12,6 +12,7 @@
 | A rebuild dropped a revoked site without a flag | The entry of an omitted site counted only if it had ended | A revoked one stays listed and periods wait for it. Any other with an entry is listed as retired |
 | A replica that had kept running hid the restore of the other two | It compared the hellos from when its links were opened | A site that is ahead of a `Resume` sends a new hello, and the comparison stays open until its first report |
 | A backup from before an upgrade was served as current | The import had no told versions, and refused the barrier that reported the rollback | It keeps both, and waits up to 10 s for upgraded sites |
+| A token that was revoked after the backup worked again | No site saved that | The catalog has 8 bytes for each revoked token. No site saves a live one, which it could then create |
 | A purged query's answer returned with the backup | Results are in the snapshot | A rollback drops them |
 
 **Wrong guesses** about the upgrade: that the barrier would do, although a directory of 0.4 has no volatile record; and that a version from the imported answers bounds the told ones, although

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.coordinator.Answer;
 import io.edgetopk.protocol.coordinator.Commands;
 import io.edgetopk.protocol.coordinator.CoordinatorSettings;
+import io.edgetopk.protocol.coordinator.NamedToken;
 import io.edgetopk.protocol.coordinator.RankingStatus;
 import io.edgetopk.protocol.coordinator.log.Command.Barrier;
 import io.edgetopk.protocol.coordinator.query.QueryCommand;
@@ -15,6 +16,7 @@ import io.edgetopk.protocol.ranking.Window;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -323,6 +325,21 @@ final class RollbackTest {
         restoreBackup(backup, majority);
 
         assertThat(getStatus().answer()).isNull();
+    }
+
+    @Test
+    void onlyTheTokenThatWasRevokedAfterTheBackupIsRevokedAgain() {
+        for (String name : List.of("kept", "leaked")) {
+            cluster.commit(Commands.createToken(
+                    new NamedToken(name, "hash of " + name, NamedToken.Scope.ADMIN, new TreeSet<>(), 0)));
+        }
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.commit(Commands.revokeToken("leaked"));
+        cluster.runFor(1000);
+
+        restoreBackup(backup, majority);
+
+        assertThat(cluster.coordinator.getTokens()).containsOnlyKeys("hash of kept");
     }
 
     /** Every replica may report it, also after the sites have returned. */

@@ -15,7 +15,7 @@ import java.util.Map;
  * for half a second at each creation and each closing of a period.
  *
  * @param baseVersion the version of the earlier catalog
- * @param changes the catalog without the entries and sites that are the same in the earlier one
+ * @param changes the catalog without the entries, sites and revoked tokens that are the same in the earlier one
  * @param entryIds those of all its entries, in their order
  */
 public record CatalogDelta(int baseVersion, RankingCatalog changes, List<Integer> entryIds) {
@@ -30,7 +30,10 @@ public record CatalogDelta(int baseVersion, RankingCatalog changes, List<Integer
         return new CatalogDelta(
                 earlier.version(),
                 new RankingCatalog(catalog.version(), changedEntries, catalog.builtInFollowsOptions())
-                        .withSites(changedSites),
+                        .withSites(changedSites)
+                        .withRevokedTokens(catalog.revokedTokenIds().stream()
+                                .filter(id -> !earlier.revokedTokenIds().contains(id))
+                                .toList()),
                 catalog.allEntries().stream().map(Entry::id).toList());
     }
 
@@ -55,8 +58,14 @@ public record CatalogDelta(int baseVersion, RankingCatalog changes, List<Integer
                     return entry;
                 })
                 .toList();
-        return new RankingCatalog(changes.version(), entries, changes.builtInFollowsOptions(), earlier.sites())
-                .withSites(changes.sites().values());
+        return new RankingCatalog(
+                        changes.version(),
+                        entries,
+                        changes.builtInFollowsOptions(),
+                        earlier.sites(),
+                        earlier.revokedTokenIds())
+                .withSites(changes.sites().values())
+                .withRevokedTokens(changes.revokedTokenIds());
     }
 
     public void write(BitWriter writer) {

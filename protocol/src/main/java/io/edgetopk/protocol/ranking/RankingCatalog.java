@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,15 @@ import org.jspecify.annotations.Nullable;
  * @param builtInFollowsOptions true while the leader's options set {@code k} and {@code exactCounts} of the built-in
  *     ranking, which they do until an operator changes it through the API
  * @param sites by id, those that have been reset, retired, merged or revoked. Each has a revision of its own, and does not affect {@code version}.
+ * @param revokedTokenIds the named tokens that were revoked, which a restored backup must not admit again. The set only grows, and
+ *     does not affect {@code version} either.
  */
 public record RankingCatalog(
-        int version, List<Entry> allEntries, boolean builtInFollowsOptions, SortedMap<String, SiteEntry> sites) {
+        int version,
+        List<Entry> allEntries,
+        boolean builtInFollowsOptions,
+        SortedMap<String, SiteEntry> sites,
+        SortedSet<Long> revokedTokenIds) {
     /** The id of the ranking that a new cluster has. */
     public static final int BUILT_IN_ID = 0;
 
@@ -139,7 +146,7 @@ public record RankingCatalog(
     }
 
     public RankingCatalog(int version, List<Entry> allEntries, boolean builtInFollowsOptions) {
-        this(version, allEntries, builtInFollowsOptions, Collections.emptySortedMap());
+        this(version, allEntries, builtInFollowsOptions, Collections.emptySortedMap(), Collections.emptySortedSet());
     }
 
     /** Returns the catalog in which {@code added} replace any entries of the same sites. */
@@ -150,7 +157,22 @@ public record RankingCatalog(
         SortedMap<String, SiteEntry> updated = new TreeMap<>(sites);
         added.forEach(site -> updated.put(site.siteId(), site));
         return new RankingCatalog(
-                version, allEntries, builtInFollowsOptions, Collections.unmodifiableSortedMap(updated));
+                version,
+                allEntries,
+                builtInFollowsOptions,
+                Collections.unmodifiableSortedMap(updated),
+                revokedTokenIds);
+    }
+
+    /** Returns the catalog with {@code addedIds} among its {@link #revokedTokenIds}. */
+    public RankingCatalog withRevokedTokens(Collection<Long> addedIds) {
+        if (revokedTokenIds.containsAll(addedIds)) {
+            return this;
+        }
+        SortedSet<Long> updated = new TreeSet<>(revokedTokenIds);
+        updated.addAll(addedIds);
+        return new RankingCatalog(
+                version, allEntries, builtInFollowsOptions, sites, Collections.unmodifiableSortedSet(updated));
     }
 
     /** Returns the entries by which {@code other} is {@linkplain #isOutdatedBy outdated}, and those with a later revocation. */
@@ -172,6 +194,7 @@ public record RankingCatalog(
     /** Returns true if this catalog has a change that {@code other} lacks. In one history, no site's catalog is ahead of the cluster's. */
     public boolean isAheadOf(RankingCatalog other) {
         return isNewerThan(other)
+                || !other.revokedTokenIds.containsAll(revokedTokenIds)
                 || sites.values().stream().anyMatch(site -> site.isAheadOf(other.getSite(site.siteId())));
     }
 
@@ -232,7 +255,7 @@ public record RankingCatalog(
         List<Entry> logged = allEntries.stream()
                 .filter(entry -> entry.definition().window().isLogged())
                 .toList();
-        return new RankingCatalog(version, logged, builtInFollowsOptions, sites);
+        return new RankingCatalog(version, logged, builtInFollowsOptions, sites, revokedTokenIds);
     }
 
     /** Returns the catalog of a new cluster. */
@@ -351,7 +374,7 @@ public record RankingCatalog(
         List<Entry> remaining = allEntries.stream()
                 .filter(entry -> !entry.name().equals(name) && !entry.name().equals(name + CLOSING_SUFFIX))
                 .toList();
-        return new RankingCatalog(newVersion, remaining, builtInFollowsOptions, sites);
+        return new RankingCatalog(newVersion, remaining, builtInFollowsOptions, sites, revokedTokenIds);
     }
 
     public void write(BitWriter writer) {
@@ -370,6 +393,7 @@ public record RankingCatalog(
         });
         writer.writeBoolean(builtInFollowsOptions);
         writer.writeList(sites.values(), site -> site.write(writer));
+        writer.writeList(revokedTokenIds, writer::writeLong);
     }
 
     public static RankingCatalog read(BitReader reader) {
@@ -381,7 +405,8 @@ public record RankingCatalog(
             throw new MalformedDataException("the catalog repeats the id or the name of a ranking");
         }
         return new RankingCatalog(version, entries, reader.readBoolean())
-                .withSites(reader.readList(() -> SiteEntry.read(reader)));
+                .withSites(reader.readList(() -> SiteEntry.read(reader)))
+                .withRevokedTokens(reader.getFormatVersion() >= 6 ? reader.readList(reader::readLong) : List.of());
     }
 
     public static void writeCountsIds(BitWriter writer, Set<Integer> countsIds) {
@@ -419,7 +444,8 @@ public record RankingCatalog(
         List<Entry> updated = new ArrayList<>(allEntries);
         findEntry(entry.name())
                 .ifPresentOrElse(old -> updated.set(updated.indexOf(old), entry), () -> updated.add(entry));
-        return new RankingCatalog(newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID, sites);
+        return new RankingCatalog(
+                newVersion, updated, builtInFollowsOptions && entry.id() != BUILT_IN_ID, sites, revokedTokenIds);
     }
 
     /** Returns the earliest time that both a new ranking's backfill and the retained records reach. */

@@ -185,7 +185,7 @@ public final class RankingRegistry {
     /** Takes the rankings of a site's catalog, if that is newer. */
     void adoptNewerCatalog(RankingCatalog saved, Collection<SiteRecord> sites) {
         if (saved.isNewerThan(catalog)) {
-            setCatalog(saved.withSites(catalog.sites().values()), sites);
+            setCatalog(saved.withSites(catalog.sites().values()).withRevokedTokens(catalog.revokedTokenIds()), sites);
         }
     }
 

@@ -81,7 +81,7 @@ public final class ReplicatedState {
 
     public final Revisions revisions = new Revisions(this);
     public final QueryRegistry queries = new QueryRegistry(this);
-    public final TokenRegistry tokens = new TokenRegistry();
+    public final TokenRegistry tokens = new TokenRegistry(rankings);
 
     /** The id is the secret of the locators: it is random, known to both ends of every session, and kept by a rebuild. */
     void setClusterId(long newClusterId, int locatorBits) {
@@ -396,6 +396,7 @@ public final class ReplicatedState {
         boolean isRecoverySource = rollbackCheck.compareHello(open);
         if (isRecoverySource) {
             recovery.adoptEntries(open.catalog());
+            tokens.adoptRevocations(open.catalog());
         } else if (rollbackCheck.isHeld(open.siteId())) {
             return;
         } else if (known != null && hasDroppedCounts(known, open.versionEra(), open.catalog())) {

@@ -3,14 +3,18 @@ package io.edgetopk.protocol.coordinator.state;
 import io.edgetopk.protocol.codec.BitReader;
 import io.edgetopk.protocol.codec.BitWriter;
 import io.edgetopk.protocol.coordinator.NamedToken;
+import io.edgetopk.protocol.ranking.RankingCatalog;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The named API tokens. No site saves them, so a rebuilt cluster has none. */
+/** The named API tokens. The sites save only which ones are revoked, so a rebuilt cluster has none, and no site can create one. */
 public final class TokenRegistry {
     public static final int MAX_TOKENS = 10_000;
 
@@ -19,7 +23,11 @@ public final class TokenRegistry {
     /** Null after a change, until it is read. */
     private @Nullable Map<String, NamedToken> tokensByHash;
 
-    TokenRegistry() {}
+    private final RankingRegistry rankings;
+
+    TokenRegistry(RankingRegistry rankings) {
+        this.rankings = rankings;
+    }
 
     /** Returns the tokens by their hashes, for any thread. It is the same map until a token changes. */
     public Map<String, NamedToken> getByHash() {
@@ -47,11 +55,22 @@ public final class TokenRegistry {
     /** Returns why the command is refused, or null. */
     @Nullable
     String revokeToken(String name) {
-        if (tokensByName.remove(name) == null) {
+        NamedToken token = tokensByName.remove(name);
+        if (token == null) {
             return "token " + name + " does not exist";
+        } else if (rankings.catalog.revokedTokenIds().size() < MAX_TOKENS) {
+            rankings.catalog = rankings.catalog.withRevokedTokens(List.of(computeId(token)));
         }
         tokensByHash = null;
         return null;
+    }
+
+    /** Repeats the revocations that a site has saved. */
+    void adoptRevocations(RankingCatalog saved) {
+        rankings.catalog = rankings.catalog.withRevokedTokens(saved.revokedTokenIds());
+        if (tokensByName.values().removeIf(token -> saved.revokedTokenIds().contains(computeId(token)))) {
+            tokensByHash = null;
+        }
     }
 
     void write(BitWriter writer) {
@@ -60,5 +79,11 @@ public final class TokenRegistry {
 
     void read(BitReader reader) {
         reader.readList(() -> NamedToken.read(reader)).forEach(token -> tokensByName.put(token.name(), token));
+    }
+
+    /** The hash is random, so any 64 bits that depend on all of it identify the token. */
+    private static long computeId(NamedToken token) {
+        return UUID.nameUUIDFromBytes(token.hash().getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits();
     }
 }
