@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isUnbound true if the site takes the next log that connects
  * @param logId the site's log, or 0. Release 0.5 gave only that of a site which had ended.
  * @param keptWatermark up to where the cluster counts the log of a site that has ended
- * @param labels null unless the site has ended with known labels
+ * @param labels null if they are unknown. Release 0.5 gave only those of a site that had ended.
  * @param revokedBeforeMs its TLS certificates that were issued before this time are refused, or {@link #NOT_REVOKED}. It never
  *     decreases, so it needs no revision: of two entries, the later time applies.
  */

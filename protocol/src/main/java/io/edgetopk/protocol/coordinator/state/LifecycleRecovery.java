@@ -97,6 +97,9 @@ record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites, RollbackC
         if (!isResetSinceLoss) {
             site.forked = entry.isForked() || (site.forked && !site.isFromBackup);
         }
+        if (site.isFromBackup && !hasConnected) {
+            sites.setStatus(site, site.status.withLabels(entry.labels()));
+        }
         RegisteredMerge merge = entry.merge();
         if (merge != null) {
             restoreMerge(site, entry, merge);
@@ -169,8 +172,7 @@ record LifecycleRecovery(RankingRegistry rankings, SiteRegistry sites, RollbackC
 
     private void restoreEnd(SiteRecord site, SiteEntry entry) {
         site.endedAtMs = Math.min(site.endedAtMs, entry.endedAtMs());
-        // Other labels than the entry's are those of a backup.
-        if (site.hasUnknownLabels() || (site.isFromBackup && !rollbackCheck.hasConnected(site.id))) {
+        if (site.hasUnknownLabels()) {
             sites.setStatus(site, site.status.withLabels(entry.labels()));
         }
     }

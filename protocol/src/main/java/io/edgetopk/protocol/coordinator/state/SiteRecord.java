@@ -149,7 +149,7 @@ public final class SiteRecord {
         return new RegisteredSite(id, getState(), reachable, logId != 0, status.clockOffsetMs(), getLabels());
     }
 
-    /** Omits what a site that can report tells a rebuilt cluster by itself, and a retirement that a receiver's reports repeat. */
+    /** Omits the watermark of a site that can report, and a retirement that a receiver's reports repeat. */
     SiteEntry toEntry(int revision, long revokedBeforeMs, int formatVersion) {
         boolean hasEnded = endedAtMs != SiteEntry.NOT_ENDED;
         long savedLogId = hasEnded || formatVersion >= 6 ? logId : 0;
@@ -164,7 +164,7 @@ public final class SiteRecord {
                 formatVersion >= 6 ? isUnbound() : savedLogId == 0,
                 savedLogId,
                 merge != null ? merge.log().watermark() : hasEnded ? certifiedWatermark : 0,
-                hasEnded ? status.labels() : null,
+                hasEnded || formatVersion >= 6 ? status.labels() : null,
                 merge,
                 revokedBeforeMs);
     }
