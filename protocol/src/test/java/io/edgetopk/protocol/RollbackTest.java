@@ -274,6 +274,18 @@ final class RollbackTest {
         assertThat(getLastSite(cluster.getAnswer()).generation()).isGreaterThan(1);
     }
 
+    /** Asserts the symptom of a known issue. */
+    @Test
+    void knownBugSiteThatIsNewerThanTheBackupIsMissingWhileItIsDown() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        addSite("s3");
+        addEventsFor(65);
+
+        restoreBackup(backup, cluster.sites.subList(0, 3));
+
+        assertThat(cluster.getAnswer().sites()).extracting(Answer.Site::id).containsExactly("s0", "s1", "s2");
+    }
+
     /** A replica that has kept running has the hellos from when its links were opened. */
     @Test
     void helloFromBeforeTheBackupDoesNotHideTheRollback() {
