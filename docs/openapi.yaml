@@ -1405,9 +1405,10 @@ components:
               labels: {type: object, additionalProperties: {type: string}}
               total: {$ref: "#/components/schemas/Count"}
               stale: {type: boolean, description: "The site has not replied, so these are its last certified bounds."}
+              merged_into: {type: string, description: The site whose count includes this one's events.}
         groups:
           type: array
-          description: Only with group_by. Largest first.
+          description: Only with group_by. Largest first. After a merge across groups, both have a range and no total.
           items:
             type: object
             required: [site_count, count_min, count_max]

@@ -83,7 +83,7 @@ class CountQueryTest {
 
     private SiteCount countExactly(int siteIndex, long count) {
         TestSite site = cluster.sites.get(siteIndex);
-        return new SiteCount(site.id, count, count, site.getWatermark(), Map.of(), site.getWatermark(), false);
+        return new SiteCount(site.id, count, count, site.getWatermark(), Map.of(), site.getWatermark(), false, null);
     }
 
     @Test

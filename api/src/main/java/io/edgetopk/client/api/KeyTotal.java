@@ -22,6 +22,7 @@ public record KeyTotal(
      * The count at {@code watermark}.
      *
      * @param stale true if the site has not replied, so that these are its last certified bounds
+     * @param mergedInto the site whose count includes this one's events, or null
      */
     public record SiteCount(
             String id,
@@ -30,9 +31,23 @@ public record KeyTotal(
             long watermark,
             Map<String, String> labels,
             @Nullable Long total,
-            boolean stale) {}
+            boolean stale,
+            @Nullable String mergedInto) {
+        /** Creates the count of a site that is not merged. */
+        public SiteCount(
+                String id,
+                long countMin,
+                long countMax,
+                long watermark,
+                Map<String, String> labels,
+                @Nullable Long total,
+                boolean stale) {
+            this(id, countMin, countMax, watermark, labels, total, stale, null);
+        }
+    }
 
-    /** The sum over the sites whose label has {@code value}, or over those without the label if it is null. */
+    /** The sum over the sites whose label has {@code value}, or over those without the label if it is null. After a merge
+     * across groups, the receiver's count can belong to either, so both have a range and no {@code total}. */
     public record Group(
             @Nullable String value,
             int siteCount,

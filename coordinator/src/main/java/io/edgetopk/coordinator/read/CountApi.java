@@ -14,11 +14,17 @@ import io.edgetopk.protocol.coordinator.SiteCount;
 import io.edgetopk.transport.http.HttpException;
 import java.math.BigInteger;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Any key's count by site, over HTTP. A follower forwards the query to the leader, which has the sites' sessions. */
@@ -75,7 +81,7 @@ public final class CountApi {
                             + CountThrottle.BURST_COUNT + "; a query counts once more for every "
                             + CountThrottle.KEY_BYTES_PER_QUERY + " bytes of its key");
         }
-        KeyTotal.Group total = sumGroup(null, sites);
+        KeyTotal.Group total = sumGroup(null, sites, Set.of());
         return new KeyTotal(
                 key,
                 total.countMin(),
@@ -88,31 +94,54 @@ public final class CountApi {
                                 site.watermark(),
                                 site.labels(),
                                 site.total(),
-                                site.stale()))
+                                site.stale(),
+                                site.mergedInto()))
                         .toList(),
                 groupLabel.map(label -> groupSites(sites, label)).orElse(null),
                 total.total());
     }
 
-    private static List<KeyTotal.Group> groupSites(List<SiteCount> sites, String label) {
+    /** A receiver does not know which part of its count is a merged site's, so each of their groups can have any part of it. */
+    static List<KeyTotal.Group> groupSites(List<SiteCount> sites, String label) {
         // A label's value is never empty.
+        Function<SiteCount, String> getValue = site -> site.labels().getOrDefault(label, "");
+        Map<String, SiteCount> sitesById = sites.stream().collect(Collectors.toMap(SiteCount::siteId, site -> site));
+        Map<String, Set<SiteCount>> sharedCountsByValue = new HashMap<>();
+        for (SiteCount site : sites) {
+            SiteCount receiver = site.mergedInto() == null ? null : sitesById.get(site.mergedInto());
+            if (receiver != null && !getValue.apply(receiver).equals(getValue.apply(site))) {
+                Stream.of(site, receiver)
+                        .forEach(member -> sharedCountsByValue
+                                .computeIfAbsent(getValue.apply(member), value -> new HashSet<>())
+                                .add(receiver));
+            }
+        }
         return sites.stream()
-                .collect(Collectors.groupingBy(
-                        site -> site.labels().getOrDefault(label, ""), TreeMap::new, Collectors.toList()))
+                .collect(Collectors.groupingBy(getValue, TreeMap::new, Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(group -> sumGroup(group.getKey().isEmpty() ? null : group.getKey(), group.getValue()))
-                .sorted(Comparator.comparingLong(KeyTotal.Group::countMin).reversed())
+                .map(group -> sumGroup(
+                        group.getKey().isEmpty() ? null : group.getKey(),
+                        group.getValue(),
+                        sharedCountsByValue.getOrDefault(group.getKey(), Set.of())))
+                .sorted(Comparator.comparingLong(KeyTotal.Group::countMin)
+                        .thenComparingLong(KeyTotal.Group::countMax)
+                        .reversed())
                 .toList();
     }
 
-    private static KeyTotal.Group sumGroup(@Nullable String value, List<SiteCount> sites) {
+    /** Any part of each of {@code shared}, which need not be among {@code sites}, can belong to the group. */
+    private static KeyTotal.Group sumGroup(@Nullable String value, List<SiteCount> sites, Set<SiteCount> shared) {
+        List<SiteCount> own =
+                sites.stream().filter(site -> !shared.contains(site)).toList();
         return new KeyTotal.Group(
                 value,
                 sites.size(),
-                sites.stream().mapToLong(SiteCount::countMin).reduce(0, Math::addExact),
-                sites.stream().mapToLong(SiteCount::countMax).reduce(0, Math::addExact),
-                sumTotals(sites));
+                own.stream().mapToLong(SiteCount::countMin).reduce(0, Math::addExact),
+                Stream.concat(own.stream(), shared.stream())
+                        .mapToLong(SiteCount::countMax)
+                        .reduce(0, Math::addExact),
+                shared.isEmpty() ? sumTotals(sites) : null);
     }
 
     /** Returns null if a site's total is unknown. */

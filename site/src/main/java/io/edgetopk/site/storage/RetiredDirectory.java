@@ -171,8 +171,16 @@ public final class RetiredDirectory implements Closeable {
         }
     }
 
+    /** A time that no leader has checked can be too early by any amount, and release 0.2 logs none. */
+    private long findLatestTimeMs() {
+        StoreState state = logged.getState();
+        return state.getMaxEventTimeMs() == 0 || state.getBatchTimes().untilMs() != 0
+                ? LogSummary.UNKNOWN_TIME
+                : state.widenPriorTime(state.getMaxEventTimeMs());
+    }
+
     private byte[] encodeSource() throws IOException {
-        var log = new LogSummary(logged.getState().getLogId(), getWatermark(), new TreeMap<>());
+        var log = new LogSummary(logged.getState().getLogId(), getWatermark(), new TreeMap<>(), findLatestTimeMs());
         listRankings().forEach(ranking -> log.rankings().put(ranking.getRankingId(), ranking.createSummary()));
         SortedMap<Integer, List<Long>> nestedLogIds = new TreeMap<>();
         listRankings()

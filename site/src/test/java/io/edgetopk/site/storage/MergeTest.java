@@ -106,6 +106,25 @@ final class MergeTest {
     }
 
     @Test
+    void sourceBoundsItsTimesOnlyIfALeaderHasCheckedThem() throws IOException {
+        StoreFixture retired = createSite(1);
+        retired.commitAt(START_MS, List.of("a"));
+        assertThat(readLatestTimeMs(retired)).isBetween(START_MS, START_MS + 1000);
+
+        retired.open(retired.disk.killProcess());
+        retired.commitAt(START_MS + 5000, List.of("a"));
+        assertThat(readLatestTimeMs(retired)).isEqualTo(LogSummary.UNKNOWN_TIME);
+    }
+
+    private static long readLatestTimeMs(StoreFixture retired) throws IOException {
+        List<MergeStep> steps = new ArrayList<>();
+        try (RetiredDirectory directory = RetiredDirectory.open(retired.disk.copy(), "s1")) {
+            directory.mergeInto("s2", steps::add, retired.random);
+        }
+        return steps.get(0).decodeSource().log().latestTimeMs();
+    }
+
+    @Test
     void receiverGetsTheSendersThatItLacks() throws IOException {
         var stopped = new SenderIdentity("stopped", "edge1:/a", "p1");
         var moved = new SenderIdentity("moved", "edge2:/a", "p3");

@@ -90,11 +90,15 @@ final class CountCollector {
         long certifiedTotal = certificate.coverage().total();
         CountReply reply = query.replies().get(site.getId());
         if (merge != null) {
-            return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels, 0L, false);
+            boolean mayHaveEvents = merge.log().first() <= merge.log().watermark()
+                    && site.site.getEndedAtMs()
+                            >= merge.receiver().getCertificate().coverage().windowStartMs();
+            String receiverId = mayHaveEvents ? merge.receiver().getId() : null;
+            return new SiteCount(site.getId(), 0, 0, merge.log().watermark(), labels, 0L, false, receiverId);
         } else if (reply != null
                 && reply.mergedLogCount() == certificate.coverage().mergedLogs().size()) {
             return new SiteCount(
-                    site.getId(), reply.count(), reply.count(), reply.watermark(), labels, reply.total(), false);
+                    site.getId(), reply.count(), reply.count(), reply.watermark(), labels, reply.total(), false, null);
         }
         for (Entry entry : certificate.entries()) {
             if (entry.key().equals(query.key())) {
@@ -105,7 +109,8 @@ final class CountCollector {
                         certificate.watermark(),
                         labels,
                         certifiedTotal,
-                        true);
+                        true,
+                        null);
             }
         }
         long countMax = query.ranking().getUntrackedBound(site.getId(), query.key());
@@ -116,6 +121,7 @@ final class CountCollector {
                 certificate.watermark(),
                 labels,
                 certifiedTotal,
-                true);
+                true,
+                null);
     }
 }

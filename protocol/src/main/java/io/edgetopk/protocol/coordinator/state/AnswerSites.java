@@ -27,7 +27,7 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
     /** The time at which the lags are measured, or {@link RankedSite#UNKNOWN_TIME} if they are omitted. */
     private final long lagTimeMs;
 
-    /** A loss before this time is outside the answer's window. */
+    /** A loss before this time is outside the answer's window, unless the site's own starts earlier. */
     private final long minLossMs;
 
     private final List<Answer.Site> excludedSites;
@@ -255,6 +255,9 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
 
     private static Answer.Site createSite(
             SitePositions.Position position, SiteFlags siteFlags, boolean isStale, long lagMs, long minLossMs) {
+        // The window of a retired site stops after its last event, and that of an unreported one has no start.
+        boolean hasOwnStart = position.windowStartMs() != Coverage.NO_WINDOW && siteFlags.state() != SiteState.RETIRED;
+        long startMs = hasOwnStart ? Math.min(minLossMs, position.windowStartMs()) : minLossMs;
         return new Answer.Site(
                 position.id(),
                 position.generation(),
@@ -273,6 +276,6 @@ public final class AnswerSites extends AbstractList<Answer.Site> implements Rand
                         .gap()
                         .findFirst(
                                 position.first(), siteFlags.gap().isWholeLog() ? minLossMs : position.windowStartMs()),
-                siteFlags.lostBeforeMs() > minLossMs ? siteFlags.lostBeforeMs() : SiteEntry.NO_LOSS);
+                siteFlags.lostBeforeMs() > startMs ? siteFlags.lostBeforeMs() : SiteEntry.NO_LOSS);
     }
 }

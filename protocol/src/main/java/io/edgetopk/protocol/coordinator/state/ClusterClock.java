@@ -23,7 +23,7 @@ final class ClusterClock {
 
     private static final long MAX_ELECTION_MS = Duration.ofMinutes(1).toMillis();
 
-    /** A step can reach the leader and the sites together, as on one machine. It deletes nothing for this long. */
+    /** A step can reach the leader and the sites together, as on one machine. It deletes nothing early for this long. */
     private static final long EXPIRY_DELAY_MS = Duration.ofHours(1).toMillis();
 
     private Stamp stamp = new Stamp(0, 0, 0);
@@ -37,6 +37,9 @@ final class ClusterClock {
     private OptionalLong timeMs = OptionalLong.empty();
 
     private long expiryResumesAtMs;
+
+    /** How far the time has jumped ahead beyond an election's length, in the jumps that delay the expiry now. */
+    private long jumpMs;
 
     /** Moves to the entry with the stamp {@code next}, which has left the state with {@code sites}. */
     void advance(Stamp next, Collection<SiteRecord> sites) {
@@ -52,6 +55,8 @@ final class ClusterClock {
                 isKnown && isNear(next.epochMs(), TOLERANCE_MS) ? OptionalLong.of(next.epochMs()) : chooseTimeMs(sites);
         if (chosenMs.isPresent()) {
             if (timeMs.isPresent() && !isNear(chosenMs.getAsLong(), MAX_ELECTION_MS)) {
+                jumpMs = (timeMs.getAsLong() < expiryResumesAtMs ? jumpMs : 0)
+                        + Math.max(0, chosenMs.getAsLong() - timeMs.getAsLong() - MAX_ELECTION_MS);
                 expiryResumesAtMs = chosenMs.getAsLong() + EXPIRY_DELAY_MS;
             }
             isKnown = true;
@@ -62,6 +67,16 @@ final class ClusterClock {
     ClockReading getReading() {
         OptionalLong knownMs = isKnown ? timeMs : OptionalLong.empty();
         return new ClockReading(stamp, knownMs, knownMs.orElse(0) >= expiryResumesAtMs ? knownMs.orElse(0) : 0);
+    }
+
+    /**
+     * Returns the time by which a ranking that was created at {@code createdAtMs} expires, or 0 if the time is unknown. A jump can be an
+     * outage or a step of all clocks, so it adds nothing to the age of an earlier ranking until it has lasted.
+     */
+    long getExpiryTimeMs(long createdAtMs) {
+        long knownMs = isKnown ? timeMs.orElse(0) : 0;
+        boolean precedesRecentJump = knownMs < expiryResumesAtMs && createdAtMs < expiryResumesAtMs - EXPIRY_DELAY_MS;
+        return Math.max(0, precedesRecentJump ? knownMs - jumpMs : knownMs);
     }
 
     /**
@@ -105,6 +120,7 @@ final class ClusterClock {
         writer.writeBoolean(timeMs.isPresent());
         timeMs.ifPresent(writer::writeLong);
         writer.writeLong(expiryResumesAtMs);
+        writer.writeLong(jumpMs);
     }
 
     void read(BitReader reader) {
@@ -113,6 +129,7 @@ final class ClusterClock {
         isKnown = reader.readBoolean();
         timeMs = reader.readBoolean() ? OptionalLong.of(reader.readLong()) : OptionalLong.empty();
         expiryResumesAtMs = reader.readLong();
+        jumpMs = reader.getFormatVersion() >= 6 ? reader.readLong() : expiryResumesAtMs;
     }
 
     private OptionalLong chooseTimeMs(Collection<SiteRecord> sites) {

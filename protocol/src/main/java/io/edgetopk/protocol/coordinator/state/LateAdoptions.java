@@ -98,13 +98,16 @@ public final class LateAdoptions {
         ranking = created;
     }
 
-    /** Nobody fills the events of a site that has ended in the backfill's interval, or was merged without having adopted the ranking. */
+    /** Nobody fills the events of a site that has ended or lost the labels in the backfill's interval, or was merged without having adopted the ranking. */
     Gap findGap(RankedSite ranked) {
         SiteRecord site = ranked.site;
         Coverage coverage = ranked.certificate.coverage();
         boolean isUnreported = ranked.sequence == 0 && coverage.watermark() == 0;
-        if (isUnreported && ranking.hasBackfill() && site.isRetired() && site.endedAtMs > ranking.countedFromMs()) {
-            return Gap.createUnreported(1, site.endedAtMs);
+        long endMs = ranked.isSelected()
+                ? site.endedAtMs
+                : Math.min(site.endedAtMs, site.formerLabels.findEndMs(ranking.definition()));
+        if (isUnreported && ranking.hasBackfill() && ranked.isRetired() && endMs > ranking.countedFromMs()) {
+            return Gap.createUnreported(1, endMs);
         } else if (isUnreported
                 && site.merge != null
                 && !site.merge.log().rankings().containsKey(ranking.getCountsId())) {

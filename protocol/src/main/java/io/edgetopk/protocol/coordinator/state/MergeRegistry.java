@@ -10,6 +10,7 @@ import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.MergeSource;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
+import io.edgetopk.protocol.ranking.SiteEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,11 @@ public final class MergeRegistry {
             SiteRecord site = Objects.requireNonNull(
                     named != null ? named : sites.findOrAddHolder(source.log().logId()));
             site.hasJoined |= !site.isMerged(); // No receiver has an earlier watermark of it to restore.
+            if (!site.isMerged()
+                    && source.log().watermark() > site.certifiedWatermark
+                    && source.log().latestTimeMs() > site.endedAtMs) {
+                site.endedAtMs = SiteEntry.NOT_ENDED; // It has saved events after its retirement, so the merge ends it.
+            }
             sites.setMerge(site, createMerge(receiver, source.log()));
             site.mergeSource = source;
             for (SiteRecord nested : listStrayNestedSites(source)) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,9 @@ public final class QueryRegistry {
     public boolean isRemovalDue(long monotonicMs, long epochMs) {
         boolean isIdle = monotonicMs - state.monotonicMs > MAX_ENTRY_INTERVAL_MS;
         return !listEndedNames().isEmpty()
-                || (isIdle && !(running.isEmpty() && listExpiredNames(epochMs).isEmpty()));
+                || (isIdle
+                        && !(running.isEmpty()
+                                && listExpiredNames(createdAtMs -> epochMs).isEmpty()));
     }
 
     /** Returns why the command is refused, or null. */
@@ -227,14 +230,14 @@ public final class QueryRegistry {
         Stream<String> queryNames = getCatalog().listQueries().stream()
                 .map(RankingCatalog.Entry::name)
                 .filter(ended::containsKey);
-        return Stream.concat(
-                        queryNames, listExpiredNames(state.getClockReading().expiryTimeMs()).stream())
+        return Stream.concat(queryNames, listExpiredNames(state.clock::getExpiryTimeMs).stream())
                 .toList();
     }
 
-    private List<String> listExpiredNames(long epochMs) {
+    /** {@code clock} gives the present time for a ranking's creation time. */
+    private List<String> listExpiredNames(LongUnaryOperator clock) {
         return getCatalog().listRankings().stream()
-                .filter(entry -> entry.getExpiryTimeMs() <= epochMs)
+                .filter(entry -> entry.getExpiryTimeMs() <= clock.applyAsLong(entry.createdAtMs()))
                 .map(RankingCatalog.Entry::name)
                 .toList();
     }

@@ -22,6 +22,7 @@ import io.edgetopk.protocol.ranking.EventCounts;
 import io.edgetopk.protocol.ranking.LogSummary;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.RegisteredMerge;
+import io.edgetopk.protocol.ranking.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -376,7 +377,7 @@ public final class RankingState {
 
     /** Discards the site's certificate, or adds the site if it has the labels. A listed one stays, since a proof may count it. */
     void resetSite(SiteRecord site) {
-        if (sites.containsKey(site.id) || selectsSite(site)) {
+        if (sites.containsKey(site.id) || selectsSite(site) || hadLabelsInInterval(site)) {
             RankedSite previous = sites.get(site.id);
             addSite(site);
             if (previous != null) {
@@ -385,6 +386,15 @@ public final class RankingState {
             }
         }
         dormantKeys.removeHolder(site.id);
+    }
+
+    /** Returns true if the site can have retained records of this query or backfill from before a change of its labels. */
+    private boolean hadLabelsInInterval(SiteRecord site) {
+        Window window = entry.definition().window();
+        long endMs = site.formerLabels.findEndMs(entry.definition());
+        return window instanceof Window.Past past
+                ? endMs > past.fromMs()
+                : !entry.isInternal() && entry.hasBackfill() && endMs > entry.countedFromMs();
     }
 
     /** Gives {@code holder}, which has no certificate, that of {@code site} with its offsets. */

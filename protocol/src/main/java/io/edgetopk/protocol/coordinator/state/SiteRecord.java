@@ -31,7 +31,7 @@ public final class SiteRecord {
     @Nullable
     MergeSource mergeSource;
 
-    /** The wall time of the site's retirement or merge, whichever was first. */
+    /** The wall time of the site's retirement or merge, whichever was first, or of a merge that has shown later events. */
     long endedAtMs = SiteEntry.NOT_ENDED;
 
     /** Events that the site saved before this wall time may be lost, because an operator has reset it. */
@@ -54,6 +54,8 @@ public final class SiteRecord {
 
     SiteStatus status = SiteStatus.DEFAULT;
 
+    final FormerLabels formerLabels = new FormerLabels();
+
     /** The rankings whose labels the site has lost, and whose counts its log has. */
     Set<Integer> retainedCountsIds = Set.of();
 
@@ -65,6 +67,10 @@ public final class SiteRecord {
 
     SiteRecord(String id) {
         this.id = id;
+    }
+
+    public long getEndedAtMs() {
+        return endedAtMs;
     }
 
     public long getUpgradedAtMs() {

@@ -204,6 +204,9 @@ public final class SiteRegistry {
             continueGeneration(site, open.generation());
         }
         hasChanges |= !open.labels().equals(site.status.labels()); // They select the rankings that a merge must reach.
+        Optional.ofNullable(site.status.labels())
+                .filter(previous -> !previous.equals(open.labels()))
+                .ifPresent(site.formerLabels::addLabels);
         site.hasJoined = true;
         site.retainedCountsIds = open.retainedCountsIds();
         setLogId(site, open.logId());
@@ -419,6 +422,7 @@ public final class SiteRegistry {
             if (site.lostBeforeMs == UNDATED_LOSS) {
                 site.lostBeforeMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
             }
+            site.formerLabels.dateLabels(nowMs);
             site.checkInvariants();
             SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();

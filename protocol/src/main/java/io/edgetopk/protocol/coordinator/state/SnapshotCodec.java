@@ -136,6 +136,7 @@ public final class SnapshotCodec {
         RankingCatalog.writeCountsIds(writer, site.retainedCountsIds);
         writer.writeBoolean(site.isFromBackup);
         writer.writeNullable(site.mergeSource, source -> source.write(writer));
+        site.formerLabels.write(writer);
     }
 
     private static SiteRecord readSite(BitReader reader) {
@@ -157,6 +158,7 @@ public final class SnapshotCodec {
         if (reader.getFormatVersion() >= 6) {
             site.isFromBackup = reader.readBoolean();
             site.mergeSource = reader.readBoolean() ? MergeSource.read(reader) : null;
+            site.formerLabels.read(reader);
         }
         return site;
     }

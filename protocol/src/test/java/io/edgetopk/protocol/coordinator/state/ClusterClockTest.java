@@ -74,6 +74,21 @@ class ClusterClockTest {
         assertThat(clock.getReading().expiryTimeMs()).isEqualTo(nowMs + errorMs);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {70_000, 40 * DAY_MS})
+    void jumpDelaysOnlyTheExpiryOfEarlierRankingsAndByNoMoreThanItsLength(long outageMs) {
+        runFor(10, 0, 0, 0, 0);
+        long earlierMs = nowMs;
+        term++;
+        nowMs += outageMs;
+        runFor(10, 0, 0, 0, 0);
+
+        assertThat(clock.getExpiryTimeMs(earlierMs)).isBetween(earlierMs + 60_000, earlierMs + 70_000);
+        assertThat(clock.getExpiryTimeMs(nowMs)).isEqualTo(nowMs);
+        runFor(3600, 0, 0, 0, 0);
+        assertThat(clock.getExpiryTimeMs(earlierMs)).isEqualTo(nowMs);
+    }
+
     /** Applies an entry a second, and returns the errors of the known times. The sites' offsets arrive 3 s late. */
     private Set<Long> runFor(int seconds, long leaderErrorMs, long... siteErrorsMs) {
         Set<Long> errorsMs = new TreeSet<>();
