@@ -31,7 +31,7 @@ public final class SiteRecord {
     @Nullable
     MergeSource mergeSource;
 
-    /** The wall time of the site's retirement or merge, whichever was first. */
+    /** The wall time of the site's retirement or merge, whichever was first, or of a merge that has shown later events. */
     long endedAtMs = SiteEntry.NOT_ENDED;
 
     /** Events that the site saved before this wall time may be lost, because an operator has reset it. */
@@ -54,6 +54,8 @@ public final class SiteRecord {
 
     SiteStatus status = SiteStatus.DEFAULT;
 
+    final FormerLabels formerLabels = new FormerLabels();
+
     /** The rankings whose labels the site has lost, and whose counts its log has. */
     Set<Integer> retainedCountsIds = Set.of();
 
@@ -65,6 +67,10 @@ public final class SiteRecord {
 
     SiteRecord(String id) {
         this.id = id;
+    }
+
+    public long getEndedAtMs() {
+        return endedAtMs;
     }
 
     public long getUpgradedAtMs() {
@@ -149,7 +155,7 @@ public final class SiteRecord {
         return new RegisteredSite(id, getState(), reachable, logId != 0, status.clockOffsetMs(), getLabels());
     }
 
-    /** Omits what a site that can report tells a rebuilt cluster by itself, and a retirement that a receiver's reports repeat. */
+    /** Omits the watermark of a site that can report, and a retirement that a receiver's reports repeat. */
     SiteEntry toEntry(int revision, long revokedBeforeMs, int formatVersion) {
         boolean hasEnded = endedAtMs != SiteEntry.NOT_ENDED;
         long savedLogId = hasEnded || formatVersion >= 6 ? logId : 0;
@@ -164,7 +170,7 @@ public final class SiteRecord {
                 formatVersion >= 6 ? isUnbound() : savedLogId == 0,
                 savedLogId,
                 merge != null ? merge.log().watermark() : hasEnded ? certifiedWatermark : 0,
-                hasEnded ? status.labels() : null,
+                hasEnded || formatVersion >= 6 ? status.labels() : null,
                 merge,
                 revokedBeforeMs);
     }
