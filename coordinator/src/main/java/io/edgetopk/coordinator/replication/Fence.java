@@ -42,6 +42,16 @@ public record Fence(long term, LogPosition lastEntry) {
                 .allMatch(members -> meetsEveryQuorum(listRecoveredMembers(members.keySet(), peers), members.keySet()));
     }
 
+    /** Returns true if the replicas that have reported could elect a leader. */
+    static boolean includesMajority(ReplicaReport self, Collection<ReplicaReport> peers) {
+        Set<String> members = findNewest(self, peers).membership().current().keySet();
+        return 2
+                        * Stream.concat(Stream.of(self), peers.stream())
+                                .filter(report -> members.contains(report.id()))
+                                .count()
+                > members.size();
+    }
+
     /** Returns the lowest fence that covers the reports, however few they are. */
     static Fence coverReports(ReplicaReport self, Collection<ReplicaReport> peers) {
         long term = peers.stream().mapToLong(ReplicaReport::term).reduce(self.term(), Math::max);

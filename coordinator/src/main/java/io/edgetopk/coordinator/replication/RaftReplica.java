@@ -69,7 +69,7 @@ public final class RaftReplica implements Closeable {
     private final DataDirectory directory;
     private final PeerClient client;
     private final PeerCalls peerCalls;
-    private final RestartGate gate = new RestartGate(this::fetchCandidateFence);
+    private final RestartGate gate = new RestartGate(this::fetchCandidateFence, this::getTerm);
     private final SharedBarrier<Long> barrier = new SharedBarrier<>(this::commitBarrier, Runnable::run);
     private final CompletableFuture<Void> replay = new CompletableFuture<>();
     private final ProgressWatchdog watchdog = new ProgressWatchdog();
@@ -135,7 +135,7 @@ public final class RaftReplica implements Closeable {
         fenceRecord =
                 new FenceRecord(settings.id(), SharedMemoryRecord.open(settings.dataDirectory()), node::getSyncedState);
         node.setEffectListener(fenceRecord::recordSyncedState);
-        recovery = new ReplicaRecovery(gate, fenceRecord, settings);
+        recovery = new ReplicaRecovery(gate, fenceRecord, settings, node::raiseTerm);
         candidacyGuard = new CandidacyGuard(node, gate, settings.id());
         role = new RoleMonitor(
                 settings,
@@ -308,7 +308,7 @@ public final class RaftReplica implements Closeable {
      * @return the reason for a refusal, or empty
      */
     public Optional<String> forceRecovery() {
-        return recovery.forceFence(createReport(), monitor.getReports().values(), node::raiseTerm);
+        return recovery.forceFence(createReport(), monitor.getReports().values());
     }
 
     @Override
@@ -383,6 +383,10 @@ public final class RaftReplica implements Closeable {
                 .intercept(new RequestFilter(this::findRefusal));
         interceptors.forEach(builder::intercept);
         return builder;
+    }
+
+    private long getTerm() {
+        return node.getLeadership().term();
     }
 
     private CompletableFuture<ReplicaReport> answerProbe(String request) {

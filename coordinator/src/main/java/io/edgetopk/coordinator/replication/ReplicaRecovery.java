@@ -31,14 +31,17 @@ final class ReplicaRecovery {
     private final FenceRecord record;
     private final long earlierElectionsEndMs;
     private final ReplicaSettings settings;
+    private final LongConsumer termSetter;
     private long firstRoundStartMs = Long.MAX_VALUE;
     private long fenceTimeMs;
+    private boolean isForcePending;
     private volatile RecoveryState startState = RecoveryState.UNVERIFIED;
     private volatile boolean isRecovered;
     private volatile boolean isForced;
     private volatile String waitReason = "has not probed its peers yet";
 
-    ReplicaRecovery(RestartGate gate, FenceRecord record, ReplicaSettings settings) {
+    ReplicaRecovery(RestartGate gate, FenceRecord record, ReplicaSettings settings, LongConsumer termSetter) {
+        this.termSetter = termSetter;
         this.gate = gate;
         this.record = record;
         this.settings = settings;
@@ -80,8 +83,12 @@ final class ReplicaRecovery {
                 .or(() -> describePossibleGrowth(self, peers, roundStartMs));
         Optional<Fence> fence = conflict.isPresent()
                 ? Optional.empty()
-                : Fence.derive(self, peers.values(), roundStartMs >= earlierElectionsEndMs)
-                        .or(() -> record.deriveFence(self, peers.values()));
+                : Fence.derive(self, peers.values(), roundStartMs >= earlierElectionsEndMs);
+        if (fence.isEmpty() && tryInstallForcedFence(self, peers.values())) {
+            return;
+        } else if (fence.isEmpty() && conflict.isEmpty()) {
+            fence = record.deriveFence(self, peers.values());
+        }
         if (fence.isPresent()) {
             installFence(fence.get(), self, peers.values());
             return;
@@ -94,26 +101,37 @@ final class ReplicaRecovery {
     }
 
     /**
-     * Accepts the reports at hand as sufficient. Committed entries that only unreachable replicas hold can be lost.
-     *
-     * <p>Those replicas can also have later terms, and Raft takes two entries with one term and index for equal. So the term
-     * rises to the wall clock's seconds, which no count of elections reaches.
+     * Accepts the reports of a majority as sufficient, now or once it answers. Committed entries that only the others hold can be lost.
      *
      * @return the reason for a refusal, or empty
      */
-    synchronized Optional<String> forceFence(
-            ReplicaReport self, Collection<ReplicaReport> peers, LongConsumer termSetter) {
+    synchronized Optional<String> forceFence(ReplicaReport self, Collection<ReplicaReport> peers) {
         Optional<String> refusal =
                 isRecovered ? Optional.of("has recovered already") : describeOriginConflict(self, peers);
         if (refusal.isEmpty()) {
             LOG.warn("An operator forced recovery with the reports of {} peers", peers.size());
-            Fence covering = Fence.coverReports(self, peers);
-            long term = Math.max(covering.term(), Instant.now().getEpochSecond());
-            termSetter.accept(term);
             isForced = true;
-            installFence(new Fence(term, covering.lastEntry()), self, peers);
+            isForcePending = true;
+            tryInstallForcedFence(self, peers);
         }
         return refusal.map(reason -> "replica " + self.id() + " " + reason);
+    }
+
+    /**
+     * The absent replicas can have later terms, and Raft takes two entries with one term and index for equal. So the term rises to the
+     * wall clock's seconds, which no count of elections reaches.
+     */
+    private boolean tryInstallForcedFence(ReplicaReport self, Collection<ReplicaReport> peers) {
+        if (!isForcePending
+                || !Fence.includesMajority(self, peers)
+                || describeOriginConflict(self, peers).isPresent()) {
+            return false;
+        }
+        Fence covering = Fence.coverReports(self, peers);
+        long term = Math.max(covering.term(), Instant.now().getEpochSecond());
+        termSetter.accept(term);
+        installFence(new Fence(term, covering.lastEntry()), self, peers);
+        return true;
     }
 
     /** Raft would treat the logs of two groups as identical wherever their terms and indexes coincide. */
@@ -189,6 +207,7 @@ final class ReplicaRecovery {
                     fence.term(),
                     fence.lastEntry().index());
         }
+        isForcePending = false;
         fenceTimeMs = MonotonicClock.getNowMs();
         record.resetFence(fence);
         gate.setFence(fence);

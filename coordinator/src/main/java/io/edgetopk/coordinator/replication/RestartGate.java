@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -21,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestartGate {
     private final Function<String, Optional<Fence>> fetchCandidateFence;
+    private final LongSupplier getTerm;
     private final Set<String> earlyLeaderIds = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Fence fence;
 
     /** @param fetchCandidateFence blocks; returns empty if the candidate has no fence, is no member or is silent */
-    RestartGate(Function<String, Optional<Fence>> fetchCandidateFence) {
+    RestartGate(Function<String, Optional<Fence>> fetchCandidateFence, LongSupplier getTerm) {
+        this.getTerm = getTerm;
         this.fetchCandidateFence = fetchCandidateFence;
     }
 
@@ -72,7 +75,8 @@ final class RestartGate {
         if (current == null) {
             earlyLeaderIds.add(header.getRequestorId().toStringUtf8());
         }
-        return current != null && current.allowsLeader(leaderTerm);
+        // Ratis refuses an earlier term than its own too, and its reply makes that leader step down.
+        return current != null && (current.allowsLeader(leaderTerm) || leaderTerm < getTerm.getAsLong());
     }
 
     private static boolean allowsVote(Fence fence, RequestVoteRequestProto vote) {

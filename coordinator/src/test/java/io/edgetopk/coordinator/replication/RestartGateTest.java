@@ -103,6 +103,38 @@ class RestartGateTest {
     }
 
     @Test
+    void forcedReplicaRejoinsALeaderThatItCouldNotReach() throws Exception {
+        group.startGroup("a", "b", "c");
+        String leader = group.awaitLeader();
+        String forced = group.getOtherPeers(leader).get(0);
+        group.partitionReplicas(forced, leader);
+        group.stopReplica(forced);
+        group.simulateReboot(forced);
+        group.writeValue(leader, "committed");
+        group.startReplica(forced);
+        assertThat(group.getReplica(forced).forceRecovery()).isEmpty();
+        TestGroup.retryUntilSuccess(
+                () -> group.getReplica(forced).createReport().fence());
+
+        group.healPartitions();
+        assertThat(group.readValues(forced)).containsExactly("committed");
+    }
+
+    @Test
+    void forcedReplicaOfTwoServesOnceItsPeerReturns() throws Exception {
+        group.startGroup("a", "b");
+        group.writeValue("a", "committed");
+        group.close();
+        group.simulateReboot("a");
+        group.simulateReboot("b");
+        group.startReplica("a");
+        assertThat(group.getReplica("a").forceRecovery()).isEmpty();
+
+        group.startReplica("b");
+        assertThat(group.readValues("a")).containsExactly("committed");
+    }
+
+    @Test
     void emptyDiskElectsASuccessorBeforeItsFirstEntry() throws Exception {
         group.startGroup("a", "b", "c");
         group.writeValue("a", "committed");
