@@ -23,6 +23,9 @@ final class BatchSender {
 
         long getSiteOffset();
 
+        /** Notes that no line before {@code offset} can count with the present options, without moving the stream. */
+        default void saveRejectedOffset(long offset) throws IOException {}
+
         /** Returns null if the site has another position. The caller then reads it, and sends the rest. */
         @Nullable
         IngestAck sendBatch(Batch batch, boolean hasRecords) throws IOException;
@@ -91,6 +94,10 @@ final class BatchSender {
             if (batch == null) {
                 boolean isAhead = reader.getPosition().hasContent()
                         && reader.getPosition().offset() > target.getSiteOffset();
+                // A path that has never had a line of its pattern's format, such as an error log, lacks nothing.
+                if (isAhead && !canAdvance() && !hasEarlierLines && patternCheck.isConfirmedFor(this)) {
+                    target.saveRejectedOffset(reader.getPosition().offset());
+                }
                 return !isAhead || !canAdvance() || target.sendBatch(reader.createEmptyBatch(), false) != null;
             } else if (batch.getSize() == 0) {
                 hasRejectedLine |= batch.getLineCount() > 0;
@@ -103,12 +110,9 @@ final class BatchSender {
         return true;
     }
 
-    /**
-     * A run with the wrong format rejects every line. It moves no stream, not even with a header, so that it can be repeated.
-     * A path of a pattern that has never had a line of the pattern's format, such as an error log, is not kept for that.
-     */
+    /** A run with the wrong format rejects every line. It moves no stream, not even with a header, so that it can be repeated. */
     private boolean canAdvance() {
-        return hasCountedLine || !hasRejectedLine || (!hasEarlierLines && patternCheck.isConfirmedFor(this));
+        return hasCountedLine || !hasRejectedLine;
     }
 
     private boolean sendBatch(String name, LineReader reader, Batch batch, Target target) throws IOException {

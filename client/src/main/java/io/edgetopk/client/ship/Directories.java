@@ -23,6 +23,7 @@ final class Directories {
     private static final int MAX_LISTING_COUNT = 5;
 
     private final Map<Path, List<FileStatus>> listings = new HashMap<>();
+    private final Map<String, List<String>> logNamesByName = new HashMap<>();
 
     static boolean isPattern(Path path) {
         return path.toString().matches("(?s).*[*?\\[{].*") && !Files.exists(path);
@@ -98,6 +99,11 @@ final class Directories {
             listings.put(directory, files);
         }
         return files;
+    }
+
+    /** Returns {@link RotationNames#listLogNames}, which the scans of all logs of a directory need for each of its files. */
+    List<String> listLogNames(String name) {
+        return logNamesByName.computeIfAbsent(name, RotationNames::listLogNames);
     }
 
     private static List<String> listInodes(List<FileStatus> files) {

@@ -50,6 +50,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
     private InputStream readerInput = InputStream.nullInputStream();
     private boolean hasUnsentLines;
     private long skippedLineCount;
+    private long rejectedOffset;
 
     FileCursor(Generation generation, FileTable table, SiteSession session, LogFormat format) {
         this.generation = generation;
@@ -103,14 +104,14 @@ final class FileCursor implements BatchSender.Target, Closeable {
     }
 
     /** Returns whether lines have been consumed without moving the stream, because all were rejected. */
-    boolean isAheadOfSite() {
+    private boolean isAheadOfSite() {
         return reader != null
                 && reader.getPosition().hasContent()
                 && reader.getPosition().offset() > getResumeOffset();
     }
 
     /** Returns whether the file has no header, and would inherit another one if a held file were adopted. */
-    boolean isAwaitingDecision() {
+    private boolean isAwaitingDecision() {
         return precedingContext.isAmbiguous();
     }
 
@@ -216,6 +217,20 @@ final class FileCursor implements BatchSender.Target, Closeable {
     }
 
     @Override
+    public void saveRejectedOffset(long offset) throws IOException {
+        if (offset != rejectedOffset) {
+            session.saveRejectedOffset(generation, Objects.requireNonNull(stream), offset);
+            rejectedOffset = offset;
+        }
+    }
+
+    /** Returns whether every line that has been read is counted, or is recorded as rejected. */
+    boolean isSettled() {
+        return !isAwaitingDecision()
+                && (!isAheadOfSite() || (reader != null && reader.getPosition().offset() == rejectedOffset));
+    }
+
+    @Override
     public @Nullable IngestAck sendBatch(Batch batch, boolean hasRecords) throws IOException {
         ReadPosition end = batch.endPosition();
         IngestAck ack = session.sendBatch(generation, Objects.requireNonNull(stream), batch, hasRecords, () -> {
@@ -265,6 +280,7 @@ final class FileCursor implements BatchSender.Target, Closeable {
                 && (next.resumeOffset() < stream.resumeOffset()
                         || (!next.id().equals(stream.id()) && isAheadOfSite()))) {
             reader = null;
+            rejectedOffset = 0;
             hasUnsentLines = false;
         }
         stream = next;

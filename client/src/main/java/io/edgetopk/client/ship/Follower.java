@@ -339,7 +339,7 @@ final class Follower implements Closeable {
             try {
                 Result chunkResult = cursor.shipChunk(sender, isFinal);
                 result = chunkResult.compareTo(result) > 0 ? chunkResult : result;
-                if (isFinal && chunkResult == Result.IDLE && !cursor.isAheadOfSite() && !cursor.isAwaitingDecision()) {
+                if (isFinal && chunkResult == Result.IDLE && cursor.isSettled()) {
                     if (file != null
                             && !file.isCompressed()
                             && table.compute(() -> canHaveWriter(cursor.getGeneration()))) {

@@ -68,6 +68,12 @@ final class Generation {
         @Nullable
         String format;
 
+        /** Every line before it was rejected under {@link #rejectedFormat}. The stream has stayed, for other options. */
+        long rejectedOffset;
+
+        @Nullable
+        String rejectedFormat;
+
         long getOffset() {
             return Math.max(floor, siteOffset);
         }
@@ -147,7 +153,10 @@ final class Generation {
     }
 
     boolean hasUnshippedLines(@Nullable String logId) {
-        return status == Status.ACTIVE && getResumeOffset(logId) < size;
+        Progress found = findProgress(logId);
+        return status == Status.ACTIVE
+                && getResumeOffset(logId) < size
+                && (found == null || found.rejectedOffset < size);
     }
 
     /** Returns whether the content has no fingerprint because it has not been read, and not because it is empty. */

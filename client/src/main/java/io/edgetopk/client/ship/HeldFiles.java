@@ -45,8 +45,15 @@ public final class HeldFiles {
     public void ignoreFile(Path path) throws IOException {
         table.update(() -> {
             for (Generation generation : findGenerations(path, HeldFiles::hasProblem)) {
+                FileStatus file = FileStatus.read(generation.file.path());
                 if (generation.status == Status.HELD && !table.isLive(generation)) {
                     generation.repeatedSize = generation.size;
+                } else if (generation.status == Status.ACTIVE && !generation.isGone) {
+                    generation.repeatedSize = Generation.UNKNOWN_SIZE; // No later line can be read either.
+                } else if (generation.status == Status.HELD && file != null && generation.file.isSameFile(file)) {
+                    try (LogFile content = LogFile.open(file)) {
+                        generation.startOffset = content.findLineStart(generation.repeatedSize);
+                    }
                 }
                 generation.status = Status.IGNORED;
                 generation.problem = null;

@@ -17,7 +17,7 @@ final class LiveFiles {
     private final LogMembers members;
     private final List<String> notices;
 
-    /** The generation that the path had at the last scan. */
+    /** The generation that the path had at the last scan. A dormant path starts anew, as a spool reuses its names. */
     private final @Nullable Generation previous;
 
     LiveFiles(
@@ -33,7 +33,15 @@ final class LiveFiles {
         this.matcher = matcher;
         this.members = members;
         this.notices = notices;
-        previous = table.getGeneration(log.liveId);
+        Generation last = table.getGeneration(log.liveId);
+        boolean wasDormant = log.isOfPattern()
+                && log.isAbsent
+                && observation.lastPollNs() == null
+                && last != null
+                && last.isGone
+                && !last.hasVanished
+                && !last.hasUnknownEnd;
+        previous = wasDormant ? null : last;
     }
 
     /** A file that has left the path before a scan succeeded is a generation too. */
@@ -98,7 +106,7 @@ final class LiveFiles {
                 notices.add(log.path + " is a new file that begins with the lines of "
                         + (wasReplaced ? "the previous one" : other.file.path()) + ". Only its other lines count");
                 matcher.continueGeneration(match, own);
-                if (!members.isWatched(other)) {
+                if (members.isAbandoned(other)) {
                     members.takeOver(other);
                 }
                 return other;
@@ -164,14 +172,29 @@ final class LiveFiles {
             generation.repeatedSize = repeatedSize;
             table.put(generation);
         }
-        if (generation.status == Status.IGNORED && live.size() > generation.repeatedSize) {
+        if (generation.status == Status.IGNORED && generation.repeatedSize != Generation.UNKNOWN_SIZE) {
             try (LogFile content = LogFile.open(live)) {
                 generation.startOffset =
                         Math.max(generation.startOffset, content.findLineStart(generation.repeatedSize));
             }
-            members.setStatus(generation, Status.ACTIVE, null, 0);
+            if (live.size() > generation.repeatedSize) { // Otherwise it can be a copy that is still being written.
+                members.setStatus(generation, Status.ACTIVE, null, 0);
+            }
         }
         return generation;
+    }
+
+    /** An ignored file that has left the path can have got new lines before that, so it continues like any other. */
+    void resumePreviousFile() throws IOException {
+        if (previous != null
+                && previous.status == Status.IGNORED
+                && previous.repeatedSize != Generation.UNKNOWN_SIZE
+                && (!previous.isGone || previous.hasVanished)) {
+            if (!previous.isGone && Files.isReadable(previous.file.path())) {
+                resolveLiveFile(previous.file, previous);
+            }
+            members.setStatus(previous, Status.ACTIVE, null, 0);
+        }
     }
 
     /** Returns whether the file can be the live file of a path that is no longer followed, moved to another file system. */

@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.FileMatcher.Match;
 import io.edgetopk.client.ship.Generation.Status;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +39,14 @@ final class LogMembers {
         table.put(generation);
     }
 
+    void removeMember(Generation generation) {
+        generation.logIds.remove(log.id);
+        table.put(generation);
+        if (generation.logIds.isEmpty()) {
+            table.remove(generation.id);
+        }
+    }
+
     /** Moves {@code generation} to this log from one that has lost its file. */
     void takeOver(Generation generation) {
         if (isForeign(generation)) {
@@ -57,6 +66,12 @@ final class LogMembers {
     boolean isWatched(Generation generation) {
         return table.listLogs(generation).stream()
                 .anyMatch(other -> other.equals(log) || livePaths.contains(other.realPath));
+    }
+
+    /** Returns whether no path of {@code generation} has a file, so that no other process can be following it either. */
+    boolean isAbandoned(Generation generation) {
+        return !isWatched(generation)
+                && table.listLogs(generation).stream().noneMatch(other -> Files.exists(other.path));
     }
 
     /** Returns whether the log of {@code generation} has yet to search its own rotations for it. */

@@ -147,11 +147,13 @@ final class LogScan {
             needsDecision = Objects.equals(continued, current);
             current = continued;
         }
+        rotatedFiles.learnNames();
         listUndecidedFiles();
         assignSuccessors(hasSameFile && isReplaced);
         assignSuccessorsByTime();
-        if (previous != null && previous.status == Status.IGNORED && !previous.isGone && !log.isAbsent && isReplaced) {
-            liveFiles.resolveLiveFile(previous.file, previous); // It can have got new lines before it left the path.
+        rotatedFiles.learnNames();
+        if (isReplaced && !log.isAbsent) {
+            liveFiles.resumePreviousFile();
         }
         if (live != null && needsDecision) {
             current = liveFiles.resolveLiveFile(live, current);
@@ -183,7 +185,9 @@ final class LogScan {
             members.addMember(current);
         }
         for (Generation member : table.listMembers(log)) {
-            if (member.hasVanished) {
+            if (member.status == Status.HELD && member.unprovenSinceNs != 0 && rotatedFiles.isOfOtherLog(member.file)) {
+                members.removeMember(member); // Nothing showed that when it was held.
+            } else if (member.hasVanished) {
                 member.hasVanished = false;
                 table.put(member);
             }
@@ -208,14 +212,7 @@ final class LogScan {
         if (!matcher.locate(member) && open != null) {
             matcher.readVanishedFile(member, open);
         }
-        if (member.status == Status.HELD && member.unprovenSinceNs != 0 && rotatedFiles.isOfNeighbor(member.file)) {
-            member.logIds.remove(log.id); // The other log had no live file when this one was held.
-            table.put(member);
-            if (member.logIds.isEmpty()) {
-                table.remove(member.id);
-            }
-            return;
-        } else if (member.isGone || before.isUnchanged(member.file) || before.size() < 0) {
+        if (member.isGone || before.isUnchanged(member.file) || before.size() < 0) {
             return;
         }
         boolean isArchive = member.size == Generation.UNKNOWN_SIZE || RotationNames.isArchive(member.file.path());
@@ -321,7 +318,8 @@ final class LogScan {
                 if (wasLive && isTruncated) {
                     copyPath = file.path();
                 }
-                if (table.listLogs(generation).isEmpty() || (isNamed && !members.isWatched(generation))) {
+                if (table.listLogs(generation).isEmpty()
+                        || (rotatedFiles.hasOwnName(file) && members.isAbandoned(generation))) {
                     members.takeOver(generation);
                 }
             }

@@ -93,7 +93,8 @@ final class NamedFiles {
         Path livePath = Directories.resolveName(file.path(), RotationNames.findLiveName(file.path()));
         return file.hasTimeOf(original)
                 || originalName.equals(RotationNames.removeCompression(RotationNames.getName(file.path())))
-                || originalName.equals(RotationNames.findLogName(file.path()))
+                || RotationNames.listLogNames(RotationNames.getName(file.path()))
+                        .contains(originalName)
                 || (RotationNames.parseIndex(file.path()) > 0
                         && RotationNames.areGenerations(file.path(), original.path())
                         && Files.exists(livePath));

@@ -2,6 +2,7 @@ package io.edgetopk.client.ship;
 
 import io.edgetopk.client.ship.FollowedLog.Interval;
 import io.edgetopk.client.ship.Generation.Status;
+import io.edgetopk.client.ship.RotationOwners.Owner;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -42,13 +43,15 @@ final class RotatedFiles {
     private final Set<Path> globMatches = new HashSet<>();
 
     /** The matches of a glob that starts with a wildcard, and that are named like the rotations of an unknown log. */
-    private final Set<Path> doubtfulMatches = new HashSet<>();
+    private final Set<Path> wildcardMatches = new HashSet<>();
 
-    /** The names that {@link RotationNames#findLogName} gives for the log's own rotations. */
-    private final Set<String> ownNames = new HashSet<>();
+    private final RotationOwners owners;
 
-    /** The names of the files beside the live file, and of the other followed paths there. */
-    private final Set<String> neighborNames = new HashSet<>();
+    /** Whether the log has a rotation with its own name. */
+    private boolean usesOwnNames;
+
+    /** Whether one of {@link #wildcardMatches} has been counted for the log. */
+    private boolean usesOtherNames;
 
     /** If a link to a directory has moved, the directories that it can have named in between. */
     private final Set<Path> skippedDirectories = new HashSet<>();
@@ -68,13 +71,13 @@ final class RotatedFiles {
         Optional.ofNullable(live).ifPresent(file -> livePaths.add(file.path()));
         Optional.ofNullable(log.realPath).ifPresent(livePaths::add);
         livePaths.forEach(path -> directories.add(path.getParent()));
-        collectNames(listings);
+        owners = new RotationOwners(table, livePaths, listings);
         for (Path pattern : resolveGlobs(globs, directories)) {
             for (Path directory : Directories.expandDirectories(Objects.requireNonNull(pattern.getParent()))) {
                 directories.add(directory.toRealPath());
                 listings.listFiles(directory.toRealPath()).stream()
                         .map(FileStatus::path)
-                        .filter(Directories.createNameMatcher(pattern).and(path -> !hasNeighborName(path)))
+                        .filter(Directories.createNameMatcher(pattern))
                         .forEach(path -> addGlobMatch(pattern, path));
             }
         }
@@ -121,18 +124,23 @@ final class RotatedFiles {
 
     /** Returns whether logrotate's rules, a glob or an observed rename name {@code file}, or it is at a live path. */
     boolean isRotated(FileStatus file) {
+        return hasProvableName(file) || (wildcardMatches.contains(file.path()) && !isOfOtherLog(file));
+    }
+
+    private boolean hasProvableName(FileStatus file) {
         return hasLogrotateName(file) || isNamedExplicitly(file) || livePaths.contains(file.path());
     }
 
     /** Returns whether {@code file} has the live file's name with an index or a date, in any directory. */
     boolean hasOwnName(FileStatus file) {
-        return hasLogrotateName(file) || ownNames.contains(RotationNames.findLogName(file.path()));
+        return hasLogrotateName(file) || owners.findOwner(file.path()) == Owner.THIS_LOG;
     }
 
     /** Returns whether {@code file} has the time of an unseen generation, while the log's scheme of names is unknown. */
     boolean canBeRotated(FileStatus file) {
-        for (Interval interval :
-                log.intervals.stream().filter(other -> other.contains(file)).toList()) {
+        for (Interval interval : log.intervals.stream()
+                .filter(other -> other.contains(file) && !isOfOtherLog(file))
+                .toList()) {
             Generation previous = table.getGeneration(interval.previousId());
             FileStatus renamed = previous == null || previous.isGone || table.isLive(previous) ? null : previous.file;
             if (skippedDirectories.contains(file.getDirectory())
@@ -146,7 +154,6 @@ final class RotatedFiles {
             }
             // After a rename to an unrelated name, the next such name is unknown too.
             if (resemblesLog(file)
-                    || doubtfulMatches.contains(file.path())
                     || (renamed != null
                             && !resemblesLog(renamed)
                             && observation.lastPollNs() == null
@@ -166,7 +173,7 @@ final class RotatedFiles {
      */
     @Nullable
     Interval findProof(FileStatus file, @Nullable Generation own) {
-        for (Interval interval : isRotated(file) ? log.intervals : List.<Interval>of()) {
+        for (Interval interval : hasProvableName(file) ? log.intervals : List.<Interval>of()) {
             Generation previous = table.getGeneration(interval.previousId());
             boolean isNewlyNamed = isNamedExplicitly(file) && (hasNewGlobs || !globMatches.contains(file.path()));
             boolean isRelated = (own == null || !own.logIds.contains(log.id))
@@ -209,8 +216,25 @@ final class RotatedFiles {
         return livePaths.contains(path);
     }
 
-    boolean isOfNeighbor(FileStatus file) {
-        return hasNeighborName(file.path()) && !hasLogrotateName(file);
+    /** Notes how the members that have been located are named. A log with other names has all that a wildcard matches. */
+    void learnNames() {
+        List<Generation> rotations = table.listMembers(log).stream()
+                .filter(member -> !member.isGone && member.isDecided() && !livePaths.contains(member.file.path()))
+                .toList();
+        usesOwnNames = rotations.stream().anyMatch(member -> hasOwnName(member.file));
+        usesOtherNames = rotations.stream()
+                .anyMatch(member -> member.status == Status.ACTIVE && wildcardMatches.contains(member.file.path()));
+        if (usesOtherNames && !usesOwnNames) {
+            globMatches.addAll(wildcardMatches);
+        }
+    }
+
+    boolean isOfOtherLog(FileStatus file) {
+        return isOfNeighbor(file) || (wildcardMatches.contains(file.path()) && usesOwnNames && !usesOtherNames);
+    }
+
+    private boolean isOfNeighbor(FileStatus file) {
+        return owners.findOwner(file.path()) == Owner.NEIGHBOR && !hasLogrotateName(file);
     }
 
     /** Returns the end of the interval that this scan has added, or 0. */
@@ -249,36 +273,13 @@ final class RotatedFiles {
         }
     }
 
-    private void collectNames(Directories listings) throws IOException {
-        for (Path path : livePaths) {
-            ownNames.add(RotationNames.getName(path));
-            Optional.ofNullable(RotationNames.findLogName(path)).ifPresent(ownNames::add);
-        }
-        for (Path directory : directories) {
-            listings.listFiles(directory).forEach(file -> neighborNames.add(RotationNames.getName(file.path())));
-        }
-        table.getLogs().stream()
-                .map(other -> other.realPath)
-                .filter(path -> path != null && directories.contains(path.getParent()))
-                .forEach(path -> neighborNames.add(RotationNames.getName(path)));
-        neighborNames.removeAll(ownNames);
-    }
-
-    /** One glob serves all followed logs, and one {@code olddir} also has the rotations of logs that are not followed. */
     private void addGlobMatch(Path pattern, Path path) {
-        String logName = RotationNames.findLogName(path);
-        boolean isOwn = logName == null
-                || ownNames.contains(logName)
-                || !RotationNames.getName(pattern).startsWith("*")
-                || table.listMembers(log).stream()
-                        .anyMatch(member -> member.status == Status.ACTIVE
-                                && logName.equals(RotationNames.findLogName(member.file.path())));
-        (isOwn ? globMatches : doubtfulMatches).add(path);
-    }
-
-    /** Returns whether {@code path} is named like a rotation of another file of the log's directory. */
-    private boolean hasNeighborName(Path path) {
-        return neighborNames.contains(RotationNames.findLogName(path));
+        Owner owner = owners.findOwner(path);
+        if (owner == Owner.UNKNOWN_LOG && RotationNames.getName(pattern).startsWith("*")) {
+            wildcardMatches.add(path);
+        } else if (owner != Owner.NEIGHBOR) {
+            globMatches.add(path);
+        }
     }
 
     /** A directory can have thousands of such files. */

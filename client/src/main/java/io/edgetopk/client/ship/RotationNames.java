@@ -2,7 +2,10 @@ package io.edgetopk.client.ship;
 
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +23,8 @@ final class RotationNames {
     private static final Pattern NAME_PATTERN = Pattern.compile("(?s)(.+?)" + SUFFIX);
 
     /** With logrotate's {@code extension}, and with Caddy, the index or the date precedes the extension. */
-    private static final Pattern INFIX_PATTERN =
-            Pattern.compile("(?s)(.+?)(?:\\.[0-9]{1,5}|[._-][0-9][0-9._T:-]{4,}?[0-9])(\\.[^.]+)");
+    private static final Pattern INFIX_PATTERN = Pattern.compile(
+            "(?:\\.[0-9]{1,5}|[._-][0-9][0-9._T:-]{4,}[0-9])(\\.[^.0-9][^.]*)?(?:-[0-9]{10}\\.backup)?");
 
     private static final Pattern NUMBER = Pattern.compile("[._-][0-9]+");
 
@@ -50,12 +53,17 @@ final class RotationNames {
         return matcher.matches() ? matcher.group(1) : getName(path);
     }
 
-    /** Like {@link #findLiveName}, also for an index or a date before the extension. Returns null if there is neither. */
-    static @Nullable String findLogName(Path path) {
-        String plainName = removeCompression(getName(path));
-        String liveName = findLiveName(path);
-        Matcher infix = INFIX_PATTERN.matcher(plainName);
-        return !liveName.equals(plainName) ? liveName : infix.matches() ? infix.group(1) + infix.group(2) : null;
+    /** Returns the names of which {@code name} can be a rotation, longest first. The extension can follow the number. */
+    static List<String> listLogNames(String name) {
+        String plainName = removeCompression(name);
+        var logNames = new ArrayList<String>();
+        Matcher matcher = INFIX_PATTERN.matcher(plainName);
+        for (int index = plainName.length() - 1; index > 0; index--) {
+            if (matcher.region(index, plainName.length()).matches()) {
+                logNames.add(plainName.substring(0, index) + Objects.requireNonNullElse(matcher.group(1), ""));
+            }
+        }
+        return logNames;
     }
 
     /**

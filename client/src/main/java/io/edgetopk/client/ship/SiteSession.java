@@ -146,6 +146,10 @@ final class SiteSession {
                         addProgress(generation, Objects.requireNonNull(imported.get(generation)), current, isNewSite);
                     }
                     Progress progress = Objects.requireNonNull(generation.progress.get(current.logId()));
+                    if (progress.rejectedOffset > 0 && !formatQuery.equals(progress.rejectedFormat)) {
+                        progress.rejectedOffset = generation.isGone ? progress.rejectedOffset : 0;
+                        putExisting(generation);
+                    }
                     streamIds.add(progress.streamId);
                     knownOffsets.add(progress.siteOffset);
                 }
@@ -243,6 +247,16 @@ final class SiteSession {
         return ack;
     }
 
+    void saveRejectedOffset(Generation generation, RemoteStream stream, long offset) throws IOException {
+        table.update(
+                () -> findProgress(generation, stream).ifPresent(progress -> {
+                    progress.rejectedOffset = offset;
+                    progress.rejectedFormat = formatQuery;
+                    putExisting(generation);
+                }),
+                false);
+    }
+
     /** Tells the site how many streams this table has started, before it gets lines of the latest. */
     private void announceStreams(String processId, long streamCount) throws IOException {
         synchronized (this) {
@@ -296,6 +310,8 @@ final class SiteSession {
             if (keptWatermark > 0 || old.site.equals(current.site())) {
                 progress.isLeftOut = old.isLeftOut;
                 progress.format = old.format;
+                progress.rejectedOffset = old.rejectedOffset;
+                progress.rejectedFormat = old.rejectedFormat;
             }
             if (keptWatermark > 0) {
                 progress.floor =

@@ -120,4 +120,27 @@ class NeighborLogsTest extends ShipTestBase {
         log.append(C);
         assertHeld(A + B + C, "access.log_edge.2.old");
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "access-443.log, access-443-*.log*, access-443-2027010%d.log",
+        "www.log, old/*, old/2027010%d_080000.log",
+        "www.log, old/*, old/www.log-2027010%d.log"
+    })
+    void countsTheUnseenRotationsThatTheGlobNames(String liveName, String glob, String rotatedName) throws IOException {
+        Files.createDirectory(resolve("old"));
+        nameRotatedFiles(glob);
+        followPattern(liveName);
+        log.append("not followed\n");
+        new TestLog(resolve(rotatedName.formatted(1))).append("older\n");
+        var followed = new TestLog(resolve(liveName));
+        followed.append(A);
+        assertComplete(A);
+        follower.close();
+        Files.move(followed.getPath(""), resolve(rotatedName.formatted(2)));
+        followed.append(B);
+        Files.move(followed.getPath(""), resolve(rotatedName.formatted(3)));
+        followed.append(C);
+        assertComplete(A + B + C);
+    }
 }

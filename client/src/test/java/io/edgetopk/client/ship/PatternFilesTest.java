@@ -123,6 +123,8 @@ class PatternFilesTest extends ShipTestBase {
         Files.write(resolve("binary.log"), "text\n".getBytes(UTF_16));
         log.append(A);
         assertHeld(A, "binary.log");
+        getHeldFiles().ignoreFile(resolve("binary.log"));
+        assertComplete(A);
     }
 
     @Test
@@ -203,5 +205,38 @@ class PatternFilesTest extends ShipTestBase {
         assertComplete("a\n");
         Files.copy(log.getPath(""), resolve("access.1.log"));
         assertComplete("a\na\n");
+    }
+
+    @Test
+    void correctedOptionsCountANewFileWhoseLinesWereAllRejected() throws IOException {
+        rotationWait = Duration.ZERO;
+        configure("format=combined", false);
+        followPattern("*.log");
+        log.append(createRequests("/a"));
+        assertComplete(listKeys("/a"));
+        var next = new TestLog(resolve("next.log"));
+        next.append(B);
+        next.rotateByRename();
+        assertComplete(listKeys("/a"));
+        follower.close();
+        configure("format=keys", false);
+        followPattern("*.log");
+        assertComplete(listKeys("/a") + B);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsANewFileWithTheNameAndTheLinesOfADeletedOne(boolean isDistinctive) throws IOException {
+        String lines = isDistinctive ? A : "a\n";
+        rotationWait = Duration.ZERO;
+        configure("format=keys", false);
+        followPattern("*.log");
+        log.append(lines);
+        assertComplete(lines);
+        Files.delete(log.getPath(""));
+        assertComplete(lines);
+        follower.close();
+        log.append(lines + B);
+        assertComplete(lines + lines + B);
     }
 }

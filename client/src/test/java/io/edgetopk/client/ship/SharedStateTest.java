@@ -6,6 +6,8 @@ import io.edgetopk.client.ClientOptions;
 import io.edgetopk.client.FakeSite;
 import io.edgetopk.client.SiteClient;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -82,5 +84,30 @@ class SharedStateTest extends ShipTestBase {
         assertComplete(expectedLines);
         assertThat(secondSite.getKeys())
                 .containsExactlyInAnyOrderElementsOf(expectedLines.lines().toList());
+    }
+
+    @Test
+    void leavesTheArchiveOfTheOtherFollowersLogInASharedOlddir() throws IOException {
+        Path oldDirectory = Files.createDirectory(directory.resolve("old"));
+        var other =
+                new TestLog(Files.createDirectory(directory.resolve("other")).resolve("other.log"));
+        nameRotatedFiles("../old/*");
+        createSecondFollower(other.getPath("").toString());
+        other.append(B);
+        secondFollower.pollUntilIdle();
+        secondFollower.close();
+        log.append(A);
+        assertComplete(A);
+        other.append(C);
+        for (TestLog each : List.of(other, log)) {
+            new TestLog(Files.move(
+                            each.getPath(""),
+                            oldDirectory.resolve(each.getPath(".1").getFileName())))
+                    .compress("");
+            each.append("");
+        }
+        assertComplete(A);
+        secondFollower.pollUntilIdle();
+        assertThat(secondSite.getKeys()).isEqualTo((B + C).lines().toList());
     }
 }

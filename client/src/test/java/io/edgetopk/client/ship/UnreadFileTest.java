@@ -7,7 +7,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files whose content is unknown, which is neither empty nor finished. */
 class UnreadFileTest extends ShipTestBase {
@@ -61,5 +64,27 @@ class UnreadFileTest extends ShipTestBase {
         shipper.shipStream("pipe", pipe);
         assertCounted(A);
         assertThat(pipe.readAllBytes()).asString(UTF_8).isEqualTo(B);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsTheLaterLinesOfAnIgnoredLiveFileInItsArchive(boolean usesCopy) throws IOException {
+        configure("format=combined", false);
+        log.append(createRequests("/a") + createRequests("/b"));
+        assertComplete(listKeys("/a", "/b"));
+        log.appendTo(".edited", createRequests("/a") + createRequests("/c"));
+        Files.move(log.getPath(".edited"), log.getPath(""), StandardCopyOption.REPLACE_EXISTING);
+        assertHeld(listKeys("/a", "/b"), "access.log");
+        ignoreFile("");
+        assertComplete(listKeys("/a", "/b"));
+        follower.close();
+        log.append(createRequests("/d"));
+        if (usesCopy) {
+            log.rotateByCopy();
+        } else {
+            log.rotateByRename();
+        }
+        log.compress(".1");
+        assertComplete(listKeys("/a", "/b", "/d"));
     }
 }
