@@ -80,6 +80,7 @@ public final class MergeRegistry {
                     named != null ? named : sites.findOrAddHolder(source.log().logId()));
             site.hasJoined |= !site.isMerged(); // No receiver has an earlier watermark of it to restore.
             sites.setMerge(site, createMerge(receiver, source.log()));
+            site.mergeSource = source;
             for (SiteRecord nested : listStrayNestedSites(source)) {
                 sites.setMerge(nested, createMerge(site, getMerge(nested).log()));
             }
@@ -139,7 +140,11 @@ public final class MergeRegistry {
                         rankings.catalog.findClosingEntry(listing.entry().name()).stream())
                 .forEach(entry -> moved.putIfAbsent(entry.getCountsId(), LogSummary.Ranking.UNKNOWN));
         long watermark = known == null ? listing.log().watermark() : known.log().watermark();
-        var log = new LogSummary(logId, watermark, moved);
+        var log = new LogSummary(
+                logId,
+                watermark,
+                moved,
+                known == null ? LogSummary.UNKNOWN_TIME : known.log().latestTimeMs());
         sites.setMerge(
                 site,
                 known != null && hasReceiver
