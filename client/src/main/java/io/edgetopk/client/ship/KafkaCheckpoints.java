@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The last acknowledgements of one partition by one log of a site that a report can end at. If that log is lost, and the cluster keeps its counts up to a watermark, they
  * give the position that the partition had then. They are the metadata of the group's committed offset, so they follow the partition to any shipper.
  *
- * <p>Format: {@code LOG_ID FORMAT_HASH FLOOR HAS_GAP IDLE_WATERMARK}, then a {@code WATERMARK,POSITION} for each acknowledgement, oldest first, as
+ * <p>Format: {@code LOG_ID FORMAT_HASH FLOOR HAS_GAP IDLE_WATERMARK REJECTED_OFFSET}, then a {@code WATERMARK,POSITION} for each acknowledgement, oldest first, as
  * the differences from the previous one. Numbers have base 36. A semicolon instead of the comma marks {@link Checkpoint#followsUnknown}.
  */
 final class KafkaCheckpoints {
@@ -22,8 +22,8 @@ final class KafkaCheckpoints {
 
     private static final int RADIX = 36;
     private static final String NUMBER = "-?[0-9a-z]{1,12}";
-    private static final Pattern TEXT = Pattern.compile("[0-9a-f-]+ " + NUMBER + " " + NUMBER + " [01] " + NUMBER + "( "
-            + NUMBER + "[,;]" + NUMBER + "){1," + MAX_COUNT + "}");
+    private static final Pattern TEXT = Pattern.compile("[0-9a-f-]+ " + NUMBER + " " + NUMBER + " [01] " + NUMBER + " "
+            + NUMBER + "( " + NUMBER + "[,;]" + NUMBER + "){1," + MAX_COUNT + "}");
 
     /** That of release 0.5: {@code LOG_ID FORMAT_HASH FLOOR}, then pairs of {@code WATERMARK OFFSET}, all decimal. */
     private static final Pattern LEGACY_TEXT =
@@ -49,6 +49,9 @@ final class KafkaCheckpoints {
 
     /** Of the options with which records were last counted, or 0. */
     private int formatHash;
+
+    /** The site has rejected all lines from the last checkpoint up to this offset. */
+    private long rejectedOffset;
 
     private boolean hasGap;
 
@@ -83,13 +86,14 @@ final class KafkaCheckpoints {
         result.hasGap = words[3].equals("1");
         long watermark = 0;
         long value = 0;
-        for (int index = 5; index < words.length; index++) {
+        for (int index = 6; index < words.length; index++) {
             String[] differences = words[index].split("[,;]", -1);
             watermark += Long.parseLong(differences[0], RADIX);
             value += Long.parseLong(differences[1], RADIX);
             result.addCheckpoint(watermark, new KafkaPosition(value), words[index].contains(";"));
         }
         result.idleWatermark = Long.parseLong(words[4], RADIX);
+        result.rejectedOffset = Long.parseLong(words[5], RADIX);
         return Optional.of(result);
     }
 
@@ -130,6 +134,7 @@ final class KafkaCheckpoints {
         }
         next.floor = recordedFloor.orElse(next.floor);
         var current = new KafkaPosition(position.offset());
+        next.rejectedOffset = current.equals(next.getResumePosition()) ? next.rejectedOffset : 0;
         if (position.offset() > 0) {
             next.checkpoints.removeIf(checkpoint -> checkpoint.position().isAfter(current));
             if (next.checkpoints.isEmpty() || current.isAfter(next.getResumePosition())) {
@@ -188,6 +193,14 @@ final class KafkaCheckpoints {
         idleWatermark = getResumePosition().isInsideRecord() ? 0 : watermark;
     }
 
+    long getRejectedOffset() {
+        return rejectedOffset;
+    }
+
+    void setRejectedOffset(long offset) {
+        rejectedOffset = offset;
+    }
+
     /** Returns whether some records of the partition will never count. A reset of the group's offsets ends that state. */
     boolean hasGap() {
         return hasGap;
@@ -207,7 +220,9 @@ final class KafkaCheckpoints {
 
     String formatText() {
         var text = new StringBuilder(logId);
-        for (long number : new long[] {formatHash, floor == null ? -1 : floor.value(), hasGap ? 1 : 0, idleWatermark}) {
+        for (long number : new long[] {
+            formatHash, floor == null ? -1 : floor.value(), hasGap ? 1 : 0, idleWatermark, rejectedOffset
+        }) {
             text.append(' ').append(Long.toString(number, RADIX));
         }
         var previous = new Checkpoint(0, KafkaPosition.ZERO, false);

@@ -30,7 +30,8 @@ record KafkaCommits(Consumer<?, ?> consumer, KafkaTopic topic) {
     /** Covers the group's name and the fixed fields of a partition's record in that batch. */
     private static final int ENTRY_OVERHEAD_SIZE = 300;
 
-    private static final Pattern TEXT = Pattern.compile("(SHIPPED|START|START_AT_END|HELD) ([0-9a-f]{1,15}) ?(.*)");
+    private static final Pattern TEXT =
+            Pattern.compile("(SHIPPED|START|START_AT_OLDEST|START_AT_END|UNDECIDED|HELD) ([0-9a-f]{1,15}) ?(.*)");
 
     enum Kind {
         /** The partition has been opened. */
@@ -39,7 +40,11 @@ record KafkaCommits(Consumer<?, ?> consumer, KafkaTopic topic) {
         START,
         /** The first run has chosen the partition's end, but could not read it. */
         START_AT_END,
-        /** A lost log that the cluster still counts can have any part of the partition. */
+        /** The first run has chosen the partition's oldest record. */
+        START_AT_OLDEST,
+        /** A lost log that the cluster still counts can have the partition's records, if they are old enough. */
+        UNDECIDED,
+        /** They are old enough. The offset was the partition's first when the hold began. */
         HELD,
         /** It was written for an earlier topic of this name. */
         OTHER_TOPIC,
@@ -97,8 +102,8 @@ record KafkaCommits(Consumer<?, ?> consumer, KafkaTopic topic) {
             return new Commit(Kind.OTHER_TOPIC);
         }
         Kind kind = text.matches() ? Kind.valueOf(text.group(1)) : Kind.SHIPPED;
-        if (kind == Kind.HELD || kind == Kind.START_AT_END) {
-            return new Commit(kind);
+        if (kind != Kind.SHIPPED && kind != Kind.START) {
+            return new Commit(kind, committed.offset(), null);
         }
         Optional<KafkaCheckpoints> checkpoints = text.matches()
                 ? KafkaCheckpoints.parse(text.group(3))

@@ -79,9 +79,12 @@ final class KafkaPartition {
         return watermark;
     }
 
-    /** Returns whether {@link #sendRecords} would move the stream. */
+    /** Returns whether {@link #sendRecords} would change the checkpoints. */
     boolean isDue() {
-        return size > 0 || (!hasOnlyInvalidLines && readPosition.isAfter(checkpoints.getResumePosition()));
+        return size > 0
+                || (hasOnlyInvalidLines
+                        ? readPosition.getOffset() != checkpoints.getRejectedOffset()
+                        : readPosition.isAfter(checkpoints.getResumePosition()));
     }
 
     /** Notes that the consumer is at {@code offset}. The stream follows it past markers, aborted records and tombstones. */
@@ -145,15 +148,18 @@ final class KafkaPartition {
 
     /** Sends the added records, and moves the stream to the position that was read. */
     void sendRecords(SiteClient site, LogFormat format, ShipStatistics statistics) throws IOException {
-        if (size == 0) {
+        long start = checkpoints.getResumePosition().value();
+        if (size == 0 && !hasOnlyInvalidLines) {
             moveStream(site, readPosition);
             checkpoints.addEmptyRange(readPosition);
-            return;
-        }
-        long start = checkpoints.getResumePosition().value();
-        if (sendBatch(site, streamId, start, readPosition.value(), createBatch(format), id.toString(), statistics)) {
+        } else if (size > 0
+                && sendBatch(
+                        site, streamId, start, readPosition.value(), createBatch(format), id.toString(), statistics)) {
             checkpoints.addBatch(watermark, readPosition, cutWatermark);
             checkpoints.setFormat(format);
+            checkpoints.setRejectedOffset(0);
+        } else {
+            checkpoints.setRejectedOffset(readPosition.getOffset());
         }
         size = 0;
         lineCount = 0;

@@ -26,6 +26,15 @@ record KafkaPosition(long value) {
     /** Offset 0 of a partition that has replaced another in the same stream. */
     static final KafkaPosition RESTART = new KafkaPosition(FINAL_RANGE_START);
 
+    static KafkaPosition ofOffset(long offset) {
+        return ZERO.moveTo(Optional.empty(), offset);
+    }
+
+    /** Returns whether release 0.5 has written it, which moved a stream only with valid records. */
+    boolean isLegacy() {
+        return value < EPOCH_RANGE_START;
+    }
+
     /** Returns the offset of the next record to read. */
     long getOffset() {
         if (value < EPOCH_RANGE_START) {

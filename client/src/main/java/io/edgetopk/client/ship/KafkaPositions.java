@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** Has the paused partitions, and finds where they continue, from the site's streams and the group's {@link KafkaCheckpoints}. */
@@ -133,12 +132,19 @@ final class KafkaPositions {
             throws IOException {
         Map<TopicPartition, Commit> committed = commits.readCommits(ranges.keySet());
         List<KafkaPartition> partitions = new ArrayList<>();
-        ranges.forEach((id, range) -> resolveCheckpoints(id, Objects.requireNonNull(committed.get(id)), range, state)
-                .ifPresent(checkpoints -> partitions.add(new KafkaPartition(
-                        id, state.getStreamId(id), state.getAnswer().processId(), checkpoints))));
-        if (!commits.writeAndWait(partitions.stream()
-                .collect(Collectors.toMap(
-                        partition -> partition.id, partition -> new Commit(Kind.SHIPPED, partition.checkpoints))))) {
+        Map<TopicPartition, Commit> newCommits = new HashMap<>();
+        ranges.forEach((id, range) -> {
+            Commit commit = Objects.requireNonNull(committed.get(id));
+            Optional<KafkaCheckpoints> checkpoints = resolveCheckpoints(id, commit, range, state);
+            if (checkpoints.isPresent()) {
+                partitions.add(new KafkaPartition(
+                        id, state.getStreamId(id), state.getAnswer().processId(), checkpoints.get()));
+                newCommits.put(id, new Commit(Kind.SHIPPED, checkpoints.get()));
+            } else if (commit.kind() != Kind.HELD) {
+                newCommits.put(id, new Commit(Kind.HELD, range.startOffset(), null));
+            }
+        });
+        if (!commits.writeAndWait(newCommits)) {
             return List.of();
         }
         Map<KafkaPartition, ApiException> refusals = requests.runConcurrently(partitions, partition -> {
@@ -151,8 +157,23 @@ final class KafkaPositions {
             checkIsStale(refusal);
         }
         partitions.removeAll(refusals.keySet());
-        partitions.forEach(partition -> removePartition(partition.id));
+        for (KafkaPartition partition : partitions) {
+            removePartition(partition.id);
+            if (partition.getReadPosition().isLegacy()) {
+                upgradePosition(partition, Objects.requireNonNull(ranges.get(partition.id)));
+            }
+        }
         return partitions;
+    }
+
+    /** Release 0.5 has often read beyond its position, so the offsets that Kafka has deleted since are not known to be a gap. */
+    private void upgradePosition(KafkaPartition partition, Range range) {
+        long offset = partition.getReadOffset();
+        if (offset < range.startOffset()) {
+            settings.reportNotice(partition.id + ": Kafka has deleted the offsets " + offset + " to "
+                    + (range.startOffset() - 1) + ", which the earlier release of ship may not have shipped");
+        }
+        partition.setReadOffset(Optional.empty(), Math.max(offset, range.startOffset()));
     }
 
     /** Returns nothing for a held partition. */

@@ -40,9 +40,10 @@ record KafkaRecovery(KafkaTopic topic, KafkaCommits commits, ShipSettings settin
             partition.rewindTo(divergence.offset());
             return Optional.of(divergence);
         } else if (offset < range.startOffset()) {
-            String notice = "Kafka has deleted the offsets " + offset + " to " + (range.startOffset() - 1)
+            long unreadOffset = Math.max(offset, partition.checkpoints.getRejectedOffset());
+            String notice = "Kafka has deleted the offsets " + unreadOffset + " to " + (range.startOffset() - 1)
                     + " before they were shipped";
-            if (!recordGap(partition, notice)) {
+            if (unreadOffset < range.startOffset() && !recordGap(partition, notice)) {
                 return Optional.empty();
             }
             partition.setReadOffset(Optional.empty(), range.startOffset());

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
@@ -53,7 +54,8 @@ final class KafkaStart {
         boolean isHistoryKnown = ids.stream().anyMatch(state::hasBegun)
                 || kinds.contains(Kind.SHIPPED)
                 || kinds.contains(Kind.OTHER_TOPIC);
-        boolean isFirstRun = !isHistoryKnown && !kinds.contains(Kind.FOREIGN) && !kinds.contains(Kind.HELD);
+        boolean isFirstRun = !isHistoryKnown
+                && Set.of(Kind.ABSENT, Kind.START, Kind.START_AT_END).containsAll(kinds);
         Map<TopicPartition, Commit> starts = new HashMap<>();
         for (TopicPartition id : ids) {
             Kind kind = Objects.requireNonNull(committed.get(id)).kind();
@@ -63,7 +65,9 @@ final class KafkaStart {
             if (startsAtEnd && isFirstRun) {
                 starts.put(id, createEndCommit(id, state.getAnswer().logId()));
             } else if (state.hasKeptLog() && (kind == Kind.FOREIGN || !isHistoryKnown)) {
-                starts.put(id, new Commit(Kind.HELD));
+                starts.put(id, new Commit(Kind.UNDECIDED));
+            } else if (kind == Kind.FOREIGN || !(kinds.contains(Kind.SHIPPED) || kinds.contains(Kind.OTHER_TOPIC))) {
+                starts.put(id, new Commit(Kind.START_AT_OLDEST));
             }
         }
         if (!commits.writeAndWait(starts)) {
@@ -79,16 +83,26 @@ final class KafkaStart {
      */
     Optional<KafkaPosition> findFloor(
             TopicPartition id, Commit commit, Range range, @Nullable Long keptBeforeMs, Consumer<?, ?> consumer) {
-        if (commit.kind() == Kind.START_AT_END) {
-            return Optional.of(
-                    KafkaTopic.findRange(initialRanges.get(id)).orElse(range).getEndPosition());
-        } else if (commit.kind() == Kind.HELD
-                && keptBeforeMs != null
-                && hasRecordBefore(id, range, keptBeforeMs, consumer)) {
+        boolean isUndecided = commit.kind() == Kind.UNDECIDED || commit.kind() == Kind.HELD;
+        if (isUndecided && keptBeforeMs != null && hasRecordBefore(id, range, keptBeforeMs, consumer)) {
             return Optional.empty();
         }
-        long offset = commit.kind() == Kind.FOREIGN && keptBeforeMs != null ? commit.offset() : 0;
-        return Optional.of(new KafkaPosition(Math.max(range.startOffset(), Math.min(offset, range.endOffset()))));
+        return Optional.of(
+                switch (commit.kind()) {
+                    case START_AT_END ->
+                        KafkaTopic.findRange(initialRanges.get(id))
+                                .orElse(range)
+                                .getEndPosition();
+                    case HELD -> KafkaPosition.ofOffset(commit.offset());
+                    case FOREIGN ->
+                        KafkaPosition.ofOffset(
+                                keptBeforeMs == null
+                                        ? range.startOffset()
+                                        : Math.max(range.startOffset(), Math.min(commit.offset(), range.endOffset())));
+                    case ABSENT, OTHER_TOPIC ->
+                        KafkaPosition.ofOffset(0); // The partition is newer than the recorded start.
+                    default -> KafkaPosition.ofOffset(range.startOffset());
+                });
     }
 
     /** All records were appended after the first, so only its timestamp matters. */
@@ -100,7 +114,7 @@ final class KafkaStart {
 
     private Commit createEndCommit(TopicPartition id, String logId) {
         if (!initialRanges.containsKey(id)) { // It was added since.
-            return new Commit(Kind.START, new KafkaCheckpoints(logId, KafkaPosition.ZERO));
+            return new Commit(Kind.START, new KafkaCheckpoints(logId, KafkaPosition.ofOffset(0)));
         }
         return KafkaTopic.findRange(initialRanges.get(id))
                 .map(range -> new Commit(Kind.START, new KafkaCheckpoints(logId, range.getEndPosition())))

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * </ol>
  *
  * <p>Two known bugs are excused, both only with their notice: a lost log that had reported a batch without a committed checkpoint, and one whose
- * kept watermark precedes all checkpoints.
+ * kept watermark precedes all checkpoints. So is a third: the keys that a restore has removed, if the disk is lost before the shippers notice.
  */
 class KafkaModelTest {
     private static final int OPERATION_COUNT = 200;
@@ -45,6 +45,10 @@ class KafkaModelTest {
     private final Set<String> forbiddenKeys = new HashSet<>();
     private final Set<String> optionalKeys = new HashSet<>();
     private final Set<String> repeatableKeys = new HashSet<>();
+
+    /** The keys that a restore has removed, until every partition has been opened again. */
+    private final Set<String> rolledBackKeys = new HashSet<>();
+
     private final Set<Integer> reportedPartitions = new HashSet<>();
     private final Set<KafkaTestLog> begunLogs = new HashSet<>();
     private KafkaTestSystem system;
@@ -252,11 +256,18 @@ class KafkaModelTest {
         } else if (choice == 1) {
             backup = system.site.createBackup();
         } else if (choice == 2 && backup != null) {
+            List<String> keys = system.site.getKeys();
             system.site.restoreBackup(backup);
+            rolledBackKeys.addAll(
+                    keys.subList(Math.min(keys.size(), system.site.getKeys().size()), keys.size()));
         } else if (choice > 2) {
             boolean isDiscarded = choice == 3;
             system.site.resetLog(isDiscarded ? Integer.MAX_VALUE : random.nextInt(4));
             List<String> keys = system.site.getKeys();
+            if (!isDiscarded) {
+                optionalKeys.addAll(rolledBackKeys);
+            }
+            rolledBackKeys.clear();
             if (hasUnknownAck) {
                 repeatableKeys.addAll(keys.subList(keptKeyCount, keys.size()));
             }
@@ -355,6 +366,7 @@ class KafkaModelTest {
         begunLogs.addAll(kafka.logs);
         isTopicCommitted = true;
         isLogUnopened = false;
+        rolledBackKeys.clear();
     }
 
     private void checkCounts() {

@@ -211,6 +211,92 @@ class KafkaShipperTest {
     }
 
     @Test
+    void onlyWarnsOfDeletedOffsetsThatRelease05MayHavePassed() throws IOException {
+        shipLikeRelease05();
+        kafka.logs.get(0).append(null, State.COMMITTED, kafka.timeMs);
+        kafka.logs.get(0).startOffset = 10;
+        system.produceKeys(1, 3, State.COMMITTED);
+        kafka.logs.get(1).startOffset = 3;
+        kafka.committed.put(
+                new TopicPartition(KafkaTestCluster.TOPIC, 1),
+                new OffsetAndMetadata(0, system.site.getLogId() + " 0 0 0 0"));
+        assertComplete();
+        assertThat(system.notices).hasSize(2).allMatch(notice -> notice.contains("has deleted the offsets"));
+
+        system.stopShippers();
+        system.produceKeys(1, 1, State.COMMITTED);
+        kafka.logs.get(1).startOffset = 4;
+        assertFlagged(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionOfRejectedRecordsIsAGapOnlyWithLaterOnes(boolean hasLaterRecord) throws IOException {
+        system.formatQuery = "format=json&key_field=path";
+        system.allowsMismatches = true;
+        appendValue("{");
+        system.runRounds(3);
+        kafka.logs.get(0).append(null, State.COMMITTED, kafka.timeMs);
+        assertComplete();
+        system.stopShippers();
+        if (hasLaterRecord) {
+            appendValue("{\"path\":\"/deleted\"}");
+        }
+        kafka.logs.get(0).startOffset = kafka.logs.get(0).entries.size();
+
+        assertFlagged(hasLaterRecord ? new Integer[] {0} : new Integer[0]);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flagsDeletedRecordsOfAPartitionThatIsNewerThanTheStart(boolean isTopicNew) throws IOException {
+        assertComplete();
+        system.stopShippers();
+        if (isTopicNew) {
+            kafka.createTopic(2);
+        }
+        kafka.addPartition();
+        system.produceKeys(2, 3, State.COMMITTED);
+        kafka.logs.get(2).startOffset = 3;
+        produceKeys(2, 2);
+
+        assertFlagged(2);
+    }
+
+    @Test
+    void flagsTheRecordsThatRetentionDeletesDuringAHold() throws IOException {
+        expectedKeys.add("/other");
+        sendRange("other", 0, 1, List.of("/other"));
+        system.produceKeys(0, 3, State.COMMITTED);
+        system.site.resetLog(0);
+        assertFlagged(0);
+        system.stopShippers();
+
+        kafka.timeMs = FakeSite.RESET_TIME_MS;
+        system.produceKeys(0, 3, State.COMMITTED);
+        kafka.logs.get(0).startOffset = 6;
+        produceKeys(0, 2);
+
+        assertFlagged(0);
+    }
+
+    /** Asserts the symptom of a known issue: the checkpoints describe the log before the restore, whose watermarks another sender has reused. */
+    @Test
+    void knownBugLogThatIsRestoredAndLostWhileShipIsStoppedSkipsRecords() throws IOException {
+        assertComplete();
+        FakeSite.Backup backup = system.site.createBackup();
+        system.produceKeys(0, 1, State.COMMITTED);
+        system.runRounds(3);
+        system.stopShippers();
+        system.site.restoreBackup(backup);
+        expectedKeys.add("/other");
+        sendRange("other", 0, 1, List.of("/other"));
+        system.site.resetLog(0);
+
+        assertComplete();
+    }
+
+    @Test
     void flagsATruncationWhoseDivergenceRetentionHasDeleted() throws IOException {
         produceKeys(0, 10);
         assertComplete();
