@@ -62,7 +62,8 @@ public record StoreSettings(
 
     /** Returns the heap of which the caches may have their shares. On a large machine {@code -Xmx} is far above the memory limit. */
     long getCacheHeapBytes() {
-        long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), Math.max(MIN_CACHE_HEAP_BYTES, tableBytes + PROCESS_RESERVE_BYTES));
+        long heapBytes = Math.min(
+                Runtime.getRuntime().maxMemory(), Math.max(MIN_CACHE_HEAP_BYTES, tableBytes + PROCESS_RESERVE_BYTES));
         return isHeapNearlyFull() ? heapBytes / 4 : heapBytes;
     }
 

@@ -30,6 +30,7 @@ final class ManyPanesTest {
     private static final Window WINDOW = new Window.Sliding(1000L * PANE_COUNT, 1000);
     private static final long START_MS = 1_800_000_000_000L;
     private static final int KEY_COUNT = 500;
+    private static final int BATCH_COUNT = 12;
 
     /** The hot keys are in nearly every pane, so a spill that retained all their counts would free no memory. */
     @Test
@@ -114,10 +115,11 @@ final class ManyPanesTest {
         public static void main(String[] args) throws IOException {
             Disk disk = FileDisk.open(Path.of(args[0]));
             var site = new Site(100, StoreFixture.DEFAULT_SETTINGS, disk);
-            for (int batch = 0; batch < 12; batch++) {
+            for (int batch = 0; batch < BATCH_COUNT; batch++) {
                 site.commitEvents(50_000, 0);
             }
-            assertThat(site.fixture.store.getStatistics().spillCount()).isBetween(1L, 8L);
+            // Each batch nearly fills the tables, and no spill may leave them full.
+            assertThat(site.fixture.store.getStatistics().spillCount()).isBetween(1L, (long) BATCH_COUNT);
             site.openStore(new MemoryDisk()); // Frees the heap of the first store.
             site.openStore(disk);
             site.checkCounts(100);

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * <p>A batch whose values exceed a multiple of its body, or {@link HeapShare#RETAINED_FIELDS}, is not retained.
  */
 public final class FieldBuffer {
-    static final long MAX_CAPACITY = HeapShare.RETAINED_FIELDS.computeBytes(Runtime.getRuntime().maxMemory());
+    static final long MAX_CAPACITY =
+            HeapShare.RETAINED_FIELDS.computeBytes(Runtime.getRuntime().maxMemory());
 
     /** Fields can overlap, as {@code key}, {@code target} and {@code path} do. */
     private static final int MAX_BYTES_PER_BODY_BYTE = 4;
@@ -115,9 +116,7 @@ public final class FieldBuffer {
 
     /** Moves the record from {@code recordStart} on to a new chunk, which has room for {@code byteCount} more. */
     private boolean tryStartChunk(int recordStart, int byteCount) {
-        if (isOversized
-                || fullLength + length + byteCount > maxLength
-                || capacity >= MAX_CAPACITY) {
+        if (isOversized || fullLength + length + byteCount > maxLength || capacity >= MAX_CAPACITY) {
             isOversized = true;
             release();
             return false;

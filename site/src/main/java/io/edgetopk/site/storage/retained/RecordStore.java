@@ -1,6 +1,5 @@
 package io.edgetopk.site.storage.retained;
 
-import io.edgetopk.protocol.HeapShare;
 import io.edgetopk.protocol.ranking.RankingCatalog;
 import io.edgetopk.protocol.ranking.Window;
 import io.edgetopk.site.storage.disk.ByteWriter;
