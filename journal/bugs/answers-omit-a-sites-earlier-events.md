@@ -1,4 +1,4 @@
-# Four answers judged a site's earlier events by its present state
+# Five answers judged a site's earlier events by its present state
 
 Found by a model testing 0.5.0. Each answer was `live`, or exact, without a flag.
 
@@ -7,6 +7,7 @@ Found by a model testing 0.5.0. Each answer was `live`, or exact, without a flag
 | After a site moved from `region=eu` to `us`, a query and a backfill of `eu` had 10 of 1,010 events | They selected sites by their present labels | `FormerLabels` keeps when a site gave each set up. Such a site is listed, and so is in `excluded_sites` or has `gap_first` | `regionalBackfillAndQuery*` |
 | A site that was retired while cut off saved 1,000 more events, and was merged. A query of that time did not name it | Its end was dated once, at the retirement | A merge that shows unreported events after that date ends the site again | `mergeShowsThat*` |
 | `lost_before` disappeared while the reset site's own window still covered the loss | It was compared with the latest start of any site | An active site's own start counts. A retired one's does not, because it stops moving | `lossIsShown*` |
+| A second reset under a slow clock removed the flag of the first | It overwrote `lost_before` | That only rises | `secondReset*` |
 | `count --group-by` gave a merged site's 1,000 events to its receiver's region | The receiver's whole count was grouped by its labels | The site has `merged_into`, and both groups have a range | `countNames*`, and `CountGroupsTest` |
 
 **Options that lost.** Counting the records of former labels needs the site and the leader to agree on a query's sites by something other than the hello's labels. Splitting a receiver's count needs a count for each

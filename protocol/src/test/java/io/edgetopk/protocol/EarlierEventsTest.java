@@ -138,6 +138,29 @@ class EarlierEventsTest {
         assertThat(coveringCount).isGreaterThan(20);
     }
 
+    @Test
+    void secondResetUnderASlowClockKeepsTheFirstLoss() {
+        cluster.disconnect(site);
+        cluster.runFor(5000);
+        commit(Commands.resetAndDiscard(site.id));
+        cluster.restart(site);
+        cluster.runFor(5000);
+        long expectedMs = cluster.coordinator.getCatalog().sites().get(site.id).lostBeforeMs();
+        long clusterId = cluster.coordinator.getClusterId().orElseThrow();
+        cluster.leaderEpochOffsetMs = -600_000;
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(clusterId, List.of(site.id, other.id)));
+        cluster.sites.forEach(cluster::connect);
+        cluster.runFor(10_000);
+        cluster.sites.forEach(cluster::disconnect);
+        cluster.runFor(5000);
+
+        commit(Commands.resetAndDiscard(site.id));
+
+        assertThat(cluster.coordinator.getCatalog().sites().get(site.id).lostBeforeMs())
+                .isGreaterThanOrEqualTo(expectedMs);
+    }
+
     private void mergeSite() {
         cluster.askForMerge(other, site.createMergeSource(), /* isCommitted= */ false);
         other.mergedSites.add(site);

@@ -150,10 +150,10 @@ class TopCommandIT {
                 .toArray();
     }
 
-    /** The ranking was created after the start of its window. */
+    /** The ranking was created after the start of its window, and after its site's first event. */
     private static TopK createCurrent(long version, TopK.Scope scope, String key, List<String> excludedSites) {
         var site =
-                new TopK.Site("s1", 1, 20, false, true, TopK.SiteState.ACTIVE, 10, 1, Instant.EPOCH, null, null, null);
+                new TopK.Site("s1", 1, 20, false, true, TopK.SiteState.ACTIVE, 10, 2, Instant.EPOCH, null, null, null);
         return new TopK(
                 version,
                 1,

@@ -38,4 +38,20 @@ class LateScheduleTest {
         assertThat(clock.readTimeMs(1000)).isEqualTo(START_MS + 1000 - 2500);
         assertThat(clock.takeCorrection().orElseThrow().untilMs()).isZero();
     }
+
+    /** An open bug: a site with a wrong clock takes the leader's error and the schedule's delay together. The test asserts the symptom. */
+    @Test
+    void knownBugScheduleDelayAddsToTheErrorOfTheLeadersClock() {
+        var wallClockMs = new AtomicLong(START_MS - 3_600_000);
+        var clock = new EventClock(wallClockMs::get, 0);
+        long leaderErrorMs = -950;
+        long scheduleDelayMs = 610;
+        clock.compareWithLeader(START_MS + leaderErrorMs - scheduleDelayMs, 0);
+        assertThat(clock.readTimeMs(1000)).isEqualTo(START_MS + 1000 - 1560);
+
+        wallClockMs.set(START_MS + 5000);
+        clock.compareWithLeader(START_MS + 5000, 5000);
+
+        assertThat(clock.takeCorrection().orElseThrow().untilMs()).isZero();
+    }
 }

@@ -419,12 +419,14 @@ public final class SiteRegistry {
             // An end is dated once. A later entry's clock can be behind, and an earlier date would hide missing events.
             long endMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
             site.endedAtMs = site.isRetired() || site.isMerged() ? endMs : SiteEntry.NOT_ENDED;
+            SiteEntry saved = rankings.catalog.sites().get(site.id);
             if (site.lostBeforeMs == UNDATED_LOSS) {
-                site.lostBeforeMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
+                site.lostBeforeMs = Math.max(
+                        saved == null ? SiteEntry.NO_LOSS : saved.lostBeforeMs(),
+                        site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs);
             }
             site.formerLabels.dateLabels(nowMs);
             site.checkInvariants();
-            SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();
             long revokedBeforeMs = rankings.catalog.getRevokedBeforeMs(site.id);
             SiteEntry entry = site.toEntry(revision, revokedBeforeMs, formatVersion);
