@@ -35,6 +35,9 @@ The simulator's new phase restores one backup up to twice, after retirements, re
 - A site that had changed its labels and was then retired kept the backup's labels, and left a regional ranking without a flag.
 - *Wrong guess:* that a site which has returned since the backup should vote at once. With it and one more of four down, the current view waited, which it had not done in 0.5.0.
 
+A second model then found that the new generation of a restarted site gave it an entry of the new era, which hid a lost reset that other sites had saved.
+Until the recovery ends, only an operator's command now writes an entry.
+
 ## Not built
 
 | Option | Why |

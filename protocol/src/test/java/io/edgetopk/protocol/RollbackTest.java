@@ -354,6 +354,25 @@ final class RollbackTest {
         assertThat(cluster.coordinator.getTokens()).containsOnlyKeys("hash of kept");
     }
 
+    @Test
+    void restartedSiteThatReportsFirstDoesNotHideItsDiscard() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.disconnect(absent);
+        cluster.commit(Commands.revoke(absent.id, TestCluster.START_EPOCH_MS + cluster.getNowMs(), true));
+        cluster.runFor(3000);
+        Answer before = cluster.getAnswer();
+
+        cluster.startGroup(backup, Barrier.Cause.ROLLBACK);
+        cluster.restart(absent);
+        cluster.runFor(5000);
+        majority.forEach(cluster::connect);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
+        assertThat(getLastSite(cluster.getAnswer()).lostBeforeMs())
+                .isEqualTo(getLastSite(before).lostBeforeMs());
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {

@@ -198,6 +198,8 @@ public final class RollbackCheck {
         }
         maxToldVersions.put(site.id, COMPARED);
         if (isRecovering) {
+            site.isFromBackup = true; // It may be newer than the backup.
+            sites.continueGeneration(site, open.generation()); // A recovery that did not finish has saved no entry.
             sites.applyEvent(site, SiteLifecycle.Event.RESTORE_RETURN);
             sites.applyEvent(site, SiteLifecycle.Event.ROLL_BACK);
             if (restartedIds.remove(site.id)) {

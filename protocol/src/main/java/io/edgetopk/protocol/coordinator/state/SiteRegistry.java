@@ -431,7 +431,12 @@ public final class SiteRegistry {
             boolean isChanged = saved == null
                     ? entry.hasEnded() || entry.generation() > 1 || entry.isForked()
                     : !entry.equals(saved);
-            if (isChanged && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
+            // Until a restored cluster has every site's catalog, only an operator's command may supersede a lost entry.
+            SiteEntry previous = rankings.catalog.getSite(site.id);
+            boolean isDeferred = site.isFromBackup
+                    && entry.lostBeforeMs() == previous.lostBeforeMs()
+                    && (!entry.hasEnded() || entry.endedAtMs() == previous.endedAtMs());
+            if (isChanged && !isDeferred && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
                 changed.add(site.toEntry(
                         Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)),
                         revokedBeforeMs,
