@@ -38,6 +38,9 @@ The simulator's new phase restores one backup up to twice, after retirements, re
 A second model then found that the new generation of a restarted site gave it an entry of the new era, which hid a lost reset that other sites had saved.
 Until the recovery ends, only an operator's command now writes an entry.
 
+It also restored one of two sites with the coordinator, twice. The first rule gave a tie to the cluster's own state, so versions went back. After a start of the whole group a tie is now a rollback.
+If most sites are restored too, the others still look like those of a rehearsal.
+
 ## Not built
 
 | Option | Why |

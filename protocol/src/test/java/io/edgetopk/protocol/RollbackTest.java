@@ -373,6 +373,25 @@ final class RollbackTest {
                 .isEqualTo(getLastSite(before).lostBeforeMs());
     }
 
+    @Test
+    void laterEraAtHalfOfTheSitesShowsTheRollback() {
+        retireAbsentSite();
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.of("s0", "s1")));
+        cluster.commit(Commands.retire("s0"));
+        cluster.connect(majority.get(1));
+        cluster.runFor(3000);
+
+        cluster.startGroup(backup, Barrier.Cause.GROUP_START);
+        for (TestSite site : majority) {
+            cluster.connect(site);
+            cluster.runFor(3000);
+        }
+
+        assertThat(cluster.getAnswer().version()).isGreaterThan(VersionEra.getMinVersion(2, 0));
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  *   <tr><th>hello<th>meaning
  *   <tr><td>of this era, from a site that has not reported in this term<td>a rollback
  *   <tr><td>of an awaited site, or a site's first since the loss<td>its state is recovered
- *   <tr><td>from more than half of the voters<td>a rollback
+ *   <tr><td>from more than half of the voters, or from half while the answers are withheld<td>a rollback
  *   <tr><td>from a site that has reported in this term, or once half of the voters have<td>another history, which changes nothing
  *   <tr><td>any other<td>it is held
  * </table>
@@ -353,21 +354,19 @@ public final class RollbackCheck {
                         || open.versionEra() <= sites.versionEra);
     }
 
+    /** Half of the voters suffice after a start of the whole group, when a restore is likelier than a rehearsal. */
     private boolean isMajorityHeld() {
-        List<SiteRecord> voters = listVoters();
-        return voters.isEmpty()
-                || 2 * voters.stream().filter(site -> isHeld(site.id)).count() > voters.size();
+        return listVoters().isEmpty() || hasMajority(this::isHeld, isWithholding);
     }
 
     private boolean isOtherHistory(String siteId) {
+        return isCompared(siteId) || (!listVoters().isEmpty() && hasMajority(this::isCompared, !isWithholding));
+    }
+
+    private boolean hasMajority(Predicate<String> isVote, boolean winsTie) {
         List<SiteRecord> voters = listVoters();
-        return isCompared(siteId)
-                || (!voters.isEmpty()
-                        && 2
-                                        * voters.stream()
-                                                .filter(site -> isCompared(site.id))
-                                                .count()
-                                >= voters.size());
+        long margin = 2 * voters.stream().filter(site -> isVote.test(site.id)).count() - voters.size();
+        return margin > 0 || (margin == 0 && winsTie);
     }
 
     private List<SiteRecord> listAwaitedVoters() {
