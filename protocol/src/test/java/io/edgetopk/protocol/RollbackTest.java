@@ -354,6 +354,44 @@ final class RollbackTest {
         assertThat(cluster.coordinator.getTokens()).containsOnlyKeys("hash of kept");
     }
 
+    @Test
+    void restartedSiteThatReportsFirstDoesNotHideItsDiscard() {
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.disconnect(absent);
+        cluster.commit(Commands.revoke(absent.id, TestCluster.START_EPOCH_MS + cluster.getNowMs(), true));
+        cluster.runFor(3000);
+        Answer before = cluster.getAnswer();
+
+        cluster.startGroup(backup, Barrier.Cause.ROLLBACK);
+        cluster.restart(absent);
+        cluster.runFor(5000);
+        majority.forEach(cluster::connect);
+        cluster.runFor(5000);
+
+        assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
+        assertThat(getLastSite(cluster.getAnswer()).lostBeforeMs())
+                .isEqualTo(getLastSite(before).lostBeforeMs());
+    }
+
+    @Test
+    void laterEraAtHalfOfTheSitesShowsTheRollback() {
+        retireAbsentSite();
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.startEmptyCoordinator();
+        cluster.commit(Commands.initialize(TestCluster.CLUSTER_ID, List.of("s0", "s1")));
+        cluster.commit(Commands.retire("s0"));
+        cluster.connect(majority.get(1));
+        cluster.runFor(3000);
+
+        cluster.startGroup(backup, Barrier.Cause.GROUP_START);
+        for (TestSite site : majority) {
+            cluster.connect(site);
+            cluster.runFor(3000);
+        }
+
+        assertThat(cluster.getAnswer().version()).isGreaterThan(VersionEra.getMinVersion(2, 0));
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {
