@@ -13,6 +13,9 @@ An end is now requested only for a checked position.
 
 With two real brokers, one of them stopped, paused or killed, only its partition lagged, and a record of the other took at most 0.7 s. `--dry-run` then waits 15 s for that partition.
 
+**A regression of the first fix.** A model counted 1,000 to 4,300 TCP segments a second from an idle `ship` while one partition had no leader: the admin client repeats that lookup without a backoff.
+Only partitions that had a leader in the last description are asked now, for at most 5 s.
+
 **Cost.** A long transaction delays the closing of periods. A marker without a following record costs an empty request to the site.
 
 **Test.** `KafkaModelTest`, `KafkaShipperTest.partitionWithoutALeaderLagsAlone`, `ShipKafkaIT.lagsBehindAnOpenTransactionReadsAnAddedPartitionAndFlagsDeletedRecords`.

@@ -27,11 +27,12 @@ The site now states `kept_before_ms` if it was reset or has received a merge, an
 |---|---|
 | After the upgrade, an idle partition that retention had emptied was a gap. Release 0.5 passed neither markers nor offsets before its first record | Offsets after a position of 0.5 give only a warning, once |
 | A rejected last record became a gap when retention deleted it | The commit has the offset up to which all lines were rejected. Moving the stream instead would keep a corrected format from counting them |
+| A partition whose offset had expired alone was taken for an added one, and counted twice after a reset | After a reset, every partition without a commit is held if its records are old enough |
 | Retention ended a hold without a flag | The hold records the partition's first offset |
 | Retention in a partition that was added while `ship` was stopped gave no flag | A start at the oldest record is committed too, so a partition without a commit is known to be newer, and starts at 0 |
 
 **Still open.** Seed 210 of the model restored a backup, and lost that disk before one partition had noticed. Its checkpoints then describe watermarks that other batches have reused, and its rolled-back
-records are skipped. That needs the streams' offsets in the reports. The model excuses exactly those keys, and `KafkaShipperTest.knownBugLogThatIsRestored*` shows it.
+records are skipped. That needs the streams' offsets in the reports. Also, a partition without a leader at the first `--from-end` starts at its end when `ship` first reaches it. The model excuses exactly those keys, and `KafkaShipperTest.knownBugLogThatIsRestored*` shows it.
 
 **Cost.** Opening a partition waits for one commit, and in a new log for two synced requests. A topic that is really new is held too, if it has records from before that time:
 the two histories look equal. Without `--from-end` that used to count, with a warning.

@@ -47,7 +47,7 @@ public final class FakeSite implements AutoCloseable {
 
     public static final long CLOCK_MS = 12_345;
 
-    /** The time since the epoch that it states for every reset. */
+    /** The time since the epoch that it states for a reset, by default. */
     public static final long RESET_TIME_MS = 1_000_000_000;
 
     private static final SavedRange NO_RANGE = new SavedRange(0, 0, 0, 0);
@@ -69,6 +69,7 @@ public final class FakeSite implements AutoCloseable {
     private boolean isAvailable = true;
     private int dryRunCount;
     private Long keptBeforeMs;
+    private long resetTimeMs = RESET_TIME_MS;
 
     /** Null, as for a site of release 0.5, until {@link #sealCut}. Afterwards {@link #batchEnds} has only the cuts. */
     private Long cutWatermark;
@@ -163,6 +164,10 @@ public final class FakeSite implements AutoCloseable {
         restart();
     }
 
+    public synchronized void setResetTimeMs(long resetTimeMs) {
+        this.resetTimeMs = resetTimeMs;
+    }
+
     /** Lists the log of another site that has ended. */
     public synchronized void retireOtherSite() {
         keptLogs.put(UUID.randomUUID().toString(), 1L);
@@ -173,7 +178,7 @@ public final class FakeSite implements AutoCloseable {
         long watermark = batchEnds.get(Math.max(0, batchEnds.size() - 1 - lostBatchCount));
         keptLogs.put(logId, watermark);
         if (watermark > 0) {
-            keptBeforeMs = RESET_TIME_MS;
+            keptBeforeMs = resetTimeMs;
         }
         keptKeys.addAll(keys.subList(0, (int) watermark));
         replaceLog();

@@ -170,8 +170,8 @@ final class KafkaCheckpoints {
      * Adds the checkpoint of a batch. It replaces those after {@code cutWatermark}: no report has covered them, and a later one covers this batch
      * too. So a site without a leader uses up no checkpoints.
      */
-    void addBatch(long watermark, KafkaPosition position, long cutWatermark) {
-        boolean followsUnknown = false;
+    void addBatch(long watermark, KafkaPosition position, long cutWatermark, boolean hasParts) {
+        boolean followsUnknown = hasParts;
         while (checkpoints.size() > 1 && getLast().watermark() > cutWatermark) {
             followsUnknown |= checkpoints.remove(checkpoints.size() - 1).followsUnknown();
         }

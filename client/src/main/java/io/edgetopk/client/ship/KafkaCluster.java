@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The requests about one topic that a shipper sends to Kafka. Every future completes within a timeout. */
 interface KafkaCluster {
     /** {@code topicId} is {@link Uuid#ZERO_UUID} for brokers before 2.8. */
-    record Description(Uuid topicId, int partitionCount) {}
+    record Description(Uuid topicId, int partitionCount, Set<Integer> leaderlessPartitions) {}
 
     /**
      * The offsets that a partition has.
@@ -33,7 +34,7 @@ interface KafkaCluster {
 
     CompletableFuture<Description> describeTopic();
 
-    /** A partition without a leader delays only its own future. */
+    /** A partition without a leader delays only its own future, but Kafka's client asks for its leader without a backoff until then. */
     Map<TopicPartition, CompletableFuture<Range>> requestRanges(Collection<TopicPartition> ids);
 
     /** The site holds the positions, so each site has a group of its own. A consumer without a site joins none. */

@@ -21,6 +21,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.security.oauthbearer.ClientJwtValidator;
@@ -71,8 +72,14 @@ final class KafkaConnection implements KafkaCluster, AutoCloseable {
                                 .topicNameValues()
                                 .get(getTopicName()))
                 .toCompletionStage()
-                .thenApply(topic ->
-                        new Description(topic.topicId(), topic.partitions().size()))
+                .thenApply(topic -> new Description(
+                        topic.topicId(),
+                        topic.partitions().size(),
+                        topic.partitions().stream()
+                                .filter(partition -> partition.leader() == null
+                                        || partition.leader().isEmpty())
+                                .map(TopicPartitionInfo::partition)
+                                .collect(Collectors.toSet())))
                 .toCompletableFuture();
     }
 
@@ -139,7 +146,8 @@ final class KafkaConnection implements KafkaCluster, AutoCloseable {
     private ListOffsetsResult listOffsets(Collection<TopicPartition> ids, OffsetSpec spec) {
         return admin.listOffsets(
                 ids.stream().collect(Collectors.toMap(id -> id, id -> spec)),
-                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs(TIMEOUT_MS));
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)
+                        .timeoutMs((int) KafkaTopic.REQUEST_TIMEOUT.toMillis()));
     }
 
     static Map<String, Object> createProperties(KafkaSettings settings, Map<String, Object> defaults) {

@@ -57,7 +57,11 @@ record KafkaLargeRecord(KafkaPartition partition, KafkaPosition position, KafkaP
         }
         if (isEntered()) {
             partition.moveStream(site, end);
-            partition.checkpoints.addCheckpoint(saved.watermark(), end, true);
+            if (saved.offset() == 0) {
+                partition.checkpoints.addEmptyRange(end);
+            } else {
+                partition.checkpoints.addBatch(saved.watermark(), end, partition.getCutWatermark(), true);
+            }
             partition.checkpoints.setFormat(format);
         }
         partition.advanceTo(end);

@@ -45,7 +45,7 @@ final class KafkaPartition {
     private long firstOffset;
     private int requestSize;
     private long watermark;
-    private long cutWatermark;
+    private long cutWatermark = Long.MAX_VALUE;
 
     KafkaPartition(TopicPartition id, String streamId, String processId, KafkaCheckpoints checkpoints) {
         this.id = id;
@@ -77,6 +77,11 @@ final class KafkaPartition {
     /** Returns the watermark of the last acknowledgement, or 0. */
     long getWatermark() {
         return watermark;
+    }
+
+    /** Returns that of the last acknowledgement, which bounds the site's reports before it. */
+    long getCutWatermark() {
+        return cutWatermark;
     }
 
     /** Returns whether {@link #sendRecords} would change the checkpoints. */
@@ -155,7 +160,7 @@ final class KafkaPartition {
         } else if (size > 0
                 && sendBatch(
                         site, streamId, start, readPosition.value(), createBatch(format), id.toString(), statistics)) {
-            checkpoints.addBatch(watermark, readPosition, cutWatermark);
+            checkpoints.addBatch(watermark, readPosition, cutWatermark, false);
             checkpoints.setFormat(format);
             checkpoints.setRejectedOffset(0);
         } else {

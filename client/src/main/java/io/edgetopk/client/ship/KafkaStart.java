@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaStart {
     private final KafkaTopic topic;
     private final boolean startsAtEnd;
+    private final int initialPartitionCount;
 
     /** With {@code startsAtEnd}, the partitions' ends at the start of this process. */
     private final Map<TopicPartition, CompletableFuture<Range>> initialRanges;
@@ -31,6 +32,7 @@ final class KafkaStart {
     KafkaStart(KafkaTopic topic, boolean startsAtEnd) throws IOException {
         this.topic = topic;
         this.startsAtEnd = startsAtEnd;
+        initialPartitionCount = topic.listPartitions().size();
         initialRanges =
                 startsAtEnd ? topic.requestRanges(topic.listPartitions(), KafkaTopic.REQUEST_TIMEOUT) : Map.of();
     }
@@ -64,7 +66,7 @@ final class KafkaStart {
             }
             if (startsAtEnd && isFirstRun) {
                 starts.put(id, createEndCommit(id, state.getAnswer().logId()));
-            } else if (state.hasKeptLog() && (kind == Kind.FOREIGN || !isHistoryKnown)) {
+            } else if (state.hasKeptLog()) {
                 starts.put(id, new Commit(Kind.UNDECIDED));
             } else if (kind == Kind.FOREIGN || !(kinds.contains(Kind.SHIPPED) || kinds.contains(Kind.OTHER_TOPIC))) {
                 starts.put(id, new Commit(Kind.START_AT_OLDEST));
@@ -113,7 +115,7 @@ final class KafkaStart {
     }
 
     private Commit createEndCommit(TopicPartition id, String logId) {
-        if (!initialRanges.containsKey(id)) { // It was added since.
+        if (id.partition() >= initialPartitionCount) { // It was added since.
             return new Commit(Kind.START, new KafkaCheckpoints(logId, KafkaPosition.ofOffset(0)));
         }
         return KafkaTopic.findRange(initialRanges.get(id))

@@ -34,7 +34,7 @@ final class KafkaTopic {
     private final KafkaCluster cluster;
     private final Consumer<String> noticeListener;
     private Uuid topicId;
-    private int partitionCount;
+    private Description description;
     private boolean isAvailable = true;
 
     /** Throws if the topic does not exist. */
@@ -42,9 +42,8 @@ final class KafkaTopic {
         this.cluster = cluster;
         this.noticeListener = noticeListener;
         try {
-            Description description = cluster.describeTopic().get();
+            description = cluster.describeTopic().get();
             topicId = description.topicId();
-            partitionCount = description.partitionCount();
         } catch (ExecutionException | InterruptedException e) {
             throw e.getCause() instanceof UnknownTopicOrPartitionException
                     ? new IOException("the topic does not exist")
@@ -54,7 +53,7 @@ final class KafkaTopic {
 
     /** Returns the partitions that the topic had at the last {@link #checkIdentity}. */
     List<TopicPartition> listPartitions() {
-        return IntStream.range(0, partitionCount)
+        return IntStream.range(0, description.partitionCount())
                 .mapToObj(index -> new TopicPartition(cluster.getTopicName(), index))
                 .toList();
     }
@@ -99,7 +98,6 @@ final class KafkaTopic {
      * @throws IOException if the name now belongs to another topic, whose offsets the streams do not describe
      */
     boolean checkIdentity() throws IOException {
-        Description description;
         try {
             description = cluster.describeTopic().get(REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
@@ -116,7 +114,6 @@ final class KafkaTopic {
                 && !description.topicId().equals(Uuid.ZERO_UUID)) {
             throw new IOException("the topic was deleted and created again; start ship again to count the new one");
         }
-        partitionCount = description.partitionCount();
         isAvailable = true;
         return true;
     }
@@ -129,10 +126,12 @@ final class KafkaTopic {
         isAvailable = false;
     }
 
-    /** Returns once all partitions have answered, or after {@code timeout}. It asks none while Kafka is unavailable. */
+    /** Returns once all partitions have answered, or after {@code timeout}. It leaves out those that had no leader at the last {@link #checkIdentity}, and all if that has failed. */
     Map<TopicPartition, CompletableFuture<Range>> requestRanges(Collection<TopicPartition> ids, Duration timeout)
             throws IOException {
-        Map<TopicPartition, CompletableFuture<Range>> ranges = isAvailable ? cluster.requestRanges(ids) : Map.of();
+        Map<TopicPartition, CompletableFuture<Range>> ranges = cluster.requestRanges(ids.stream()
+                .filter(id -> isAvailable && !description.leaderlessPartitions().contains(id.partition()))
+                .toList());
         try {
             CompletableFuture.allOf(ranges.values().toArray(CompletableFuture[]::new))
                     .get(timeout.toMillis(), TimeUnit.MILLISECONDS);

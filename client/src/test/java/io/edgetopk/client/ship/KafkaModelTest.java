@@ -176,7 +176,10 @@ class KafkaModelTest {
                 log.startOffset = begunLogs.contains(log)
                         ? Math.max(log.startOffset, log.getStableOffset() - random.nextInt(10))
                         : log.startOffset;
-            case 8 -> kafka.addPartition();
+            case 8 -> {
+                kafka.addPartition();
+                isTopicCommitted = false;
+            }
             case 9 -> kafka.generation++;
             case 10 -> kafka.hasMetadata = false;
             case 11, 12, 13 -> {
@@ -262,6 +265,7 @@ class KafkaModelTest {
                     keys.subList(Math.min(keys.size(), system.site.getKeys().size()), keys.size()));
         } else if (choice > 2) {
             boolean isDiscarded = choice == 3;
+            system.site.setResetTimeMs(++kafka.timeMs);
             system.site.resetLog(isDiscarded ? Integer.MAX_VALUE : random.nextInt(4));
             List<String> keys = system.site.getKeys();
             if (!isDiscarded) {

@@ -66,17 +66,25 @@ class KafkaShipperTest {
         assertThat(system.notices).singleElement().asString().contains("access-0", "before offset 9", "not sent again");
     }
 
-    @Test
-    void lostLogGetsEveryRecordOfAnOutageOfAnyLength() throws IOException {
-        produceKeys(0, 3);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 150})
+    void lostLogGetsEveryRecordOfAnOutageOfAnyLength(int lineCount) throws IOException {
+        system.site.setMaxBodySize(8200);
+        expectedKeys.addAll(system.createKeys(205));
+        appendValue(String.join("\n", expectedKeys)); // Its refusal halves the size of a batch.
+
         assertComplete();
         system.site.sealCut();
-        for (int batch = 0; batch < 2 * KafkaCheckpoints.MAX_COUNT; batch++) {
-            produceKeys(batch % 5 == 0 ? 1 : 0, 1);
+        for (int batch = 0; batch < KafkaCheckpoints.MAX_COUNT + 10; batch++) {
+            List<String> keys = system.createKeys(lineCount);
+            appendValue(String.join("\n", keys));
+            expectedKeys.addAll(keys);
+            produceKeys(1, 1);
             system.runRounds(1);
         }
 
         system.site.resetLog(0);
+        system.runRounds(20);
 
         assertComplete();
     }
@@ -188,8 +196,19 @@ class KafkaShipperTest {
         system.stopShippers();
         kafka.addPartition();
         produceKeys(2, 3);
-        system.site.resetLog(0);
         assertComplete();
+    }
+
+    @Test
+    void holdsAPartitionWhoseOffsetHasExpiredAlone() throws IOException {
+        produceKeys(0, 3);
+        produceKeys(1, 3);
+        assertComplete();
+        system.stopShippers();
+        kafka.committed.remove(FIRST_ID);
+        system.site.resetLog(0);
+
+        assertFlagged(0);
     }
 
     @Test
@@ -217,9 +236,7 @@ class KafkaShipperTest {
         kafka.logs.get(0).startOffset = 10;
         system.produceKeys(1, 3, State.COMMITTED);
         kafka.logs.get(1).startOffset = 3;
-        kafka.committed.put(
-                new TopicPartition(KafkaTestCluster.TOPIC, 1),
-                new OffsetAndMetadata(0, system.site.getLogId() + " 0 0 0 0"));
+
         assertComplete();
         assertThat(system.notices).hasSize(2).allMatch(notice -> notice.contains("has deleted the offsets"));
 
@@ -334,6 +351,7 @@ class KafkaShipperTest {
 
         assertCounted();
         assertThat(system.getReports().values()).map(SenderReport::lagMs).containsExactly(0L, null);
+        assertThat(kafka.leaderLookupCount).isZero();
 
         kafka.logs.get(1).electLeader(3);
         expectedKeys.addAll(startsAtEnd ? List.of() : oldKeys);
@@ -479,6 +497,9 @@ class KafkaShipperTest {
         sendRange(streamId, 3, 6, expectedKeys.subList(0, 3));
         sendRange(streamId, 6, 9, expectedKeys.subList(3, 6));
         kafka.committed.put(FIRST_ID, new OffsetAndMetadata(9, system.site.getLogId() + " -17 3 0 3 3 6 6 9"));
+        kafka.committed.put(
+                new TopicPartition(KafkaTestCluster.TOPIC, 1),
+                new OffsetAndMetadata(0, system.site.getLogId() + " 0 0 0 0"));
     }
 
     private void sendRange(String streamId, long start, long end, List<String> keys) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -31,6 +32,7 @@ final class KafkaTestCluster implements KafkaCluster {
 
     Uuid topicId;
     int generation;
+    int leaderLookupCount;
     boolean refusesCommits;
     boolean hasMetadata = true;
     long timeMs = 1_000_000;
@@ -80,12 +82,20 @@ final class KafkaTestCluster implements KafkaCluster {
     public CompletableFuture<Description> describeTopic() {
         requestListener.run();
         return hasMetadata
-                ? CompletableFuture.completedFuture(new Description(topicId, logs.size()))
+                ? CompletableFuture.completedFuture(new Description(
+                        topicId,
+                        logs.size(),
+                        IntStream.range(0, logs.size())
+                                .filter(index -> !logs.get(index).hasLeader)
+                                .boxed()
+                                .collect(Collectors.toSet())))
                 : CompletableFuture.failedFuture(new TimeoutException("no metadata"));
     }
 
     @Override
     public Map<TopicPartition, CompletableFuture<Range>> requestRanges(Collection<TopicPartition> ids) {
+        leaderLookupCount +=
+                (int) ids.stream().filter(id -> findLog(id).isEmpty()).count();
         return ids.stream()
                 .collect(Collectors.toMap(
                         id -> id,
