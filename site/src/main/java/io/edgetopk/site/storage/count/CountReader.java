@@ -4,6 +4,7 @@ import io.edgetopk.protocol.Key;
 import io.edgetopk.protocol.KeyCount;
 import io.edgetopk.protocol.Locators;
 import io.edgetopk.protocol.certificate.Coverage;
+import io.edgetopk.protocol.certificate.Limits;
 import io.edgetopk.protocol.site.Cut;
 import io.edgetopk.site.storage.disk.BackgroundTask;
 import io.edgetopk.site.storage.run.RunSet;
@@ -59,9 +60,9 @@ final class CountReader {
     private int failureCount;
 
     /** The most keys in one call of {@link #getTrackedCounts}, at the latest cut and at the one before. */
-    private int trackedKeyCount;
+    private KeyLimit trackedKeys = KeyLimit.ZERO;
 
-    private int previousTrackedKeyCount;
+    private KeyLimit previousTrackedKeys = KeyLimit.ZERO;
 
     CountReader(CountContext context, Supplier<CountView> viewOpener, RunSet runs, IntSupplier k) {
         this.k = k;
@@ -75,7 +76,7 @@ final class CountReader {
         return runExclusively(() -> {
             coldCounts.ensureCapacity(keys);
             long[] counts = getCounts(cut, keys);
-            trackedKeyCount = Math.max(trackedKeyCount, keys.size());
+            trackedKeys = trackedKeys.max(KeyLimit.measureKeys(keys));
             return counts;
         });
     }
@@ -101,7 +102,9 @@ final class CountReader {
                 }
                 finishedScan = scan;
                 return repeatWithLookups(cut, search, known -> search.improveWithScan(known, bounded));
-            } else if (scanTask == null && !search.isCompletedByRepetition() && readCut(cut, this::isScanUseful)) {
+            } else if (scanTask == null
+                    && !search.isCompletedByRepetition(coldCounts.getSpareBytes())
+                    && readCut(cut, this::isScanUseful)) {
                 context.scanCount().incrementAndGet();
                 runningScan = scan;
                 scanTask = context.directory().startTask(() -> runScan(scan));
@@ -192,10 +195,14 @@ final class CountReader {
                 scanTask != null);
     }
 
-    /** Returns how many keys a search may keep for later ones. It lets the tracked keys double, whatever the other rankings take. */
-    private int getMaxKeptKeys() {
-        long neededCount = 2L * Math.max(k.getAsInt(), Math.max(trackedKeyCount, previousTrackedKeyCount));
-        return (int) Math.min(Integer.MAX_VALUE, neededCount + context.shares().getMaxExtraKeys());
+    /** Returns how many keys a search may keep for later ones. It lets the tracked keys grow by a quarter, whatever the other rankings take. */
+    private KeyLimit getMaxKeptKeys() {
+        KeyLimit tracked = trackedKeys.max(previousTrackedKeys);
+        long extraCount = context.shares().getMaxExtraKeys();
+        long neededCount = Math.max(2L * k.getAsInt(), 5L * tracked.keyCount() / 4);
+        return new KeyLimit(
+                (int) Math.min(Integer.MAX_VALUE, neededCount + extraCount),
+                5 * tracked.keyBytes() / 4 + Limits.BYTES_PER_UNIT * extraCount + Key.MAX_LENGTH);
     }
 
     private Cut.LargestKeys repeatWithLookups(
@@ -258,8 +265,8 @@ final class CountReader {
                 scope = view.scope();
                 grownEntryCount = 0;
                 failureCount = 0;
-                previousTrackedKeyCount = trackedKeyCount;
-                trackedKeyCount = 0;
+                previousTrackedKeys = trackedKeys;
+                trackedKeys = KeyLimit.ZERO;
             }
             for (TableCounts.Update update : view.updates()) {
                 if (update.startsFromZero() || !update.changes().isEmpty()) {
