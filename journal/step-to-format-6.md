@@ -17,6 +17,8 @@ snapshot and a log of format 5, with a different split between the two on each r
 
 - **Effects.** A command that 0.5.0 has confirmed must not be refused by a later rule. `ReplayedStateTest` replays the log of each of 0.5.0's text scenarios, from its start and from
   each of four snapshots, and compares rankings, sites and certificates with that release's own snapshots.
+- **Refusals.** A ranking's id is the catalog's version, so a command that 0.5.0 refused must stay refused. The fix of the time to live first broke that: it accepted a removal that an outage had suspended.
+  No recorded scenario has an outage, and a tester's remark on queries led me to it.
 - **Versions.** New rules can publish fewer versions. That matters only after a clock was ahead, when a version is the last one plus one. An entry raises a version by one or to the wall clock, so the
   replay keeps that bound, and the next version exceeds it.
 - **The comparison of hellos.** The import of formats 1 to 4 forgot which versions the sites had been told. Keeping those made every site a voter after a restart of all replicas, although a site of

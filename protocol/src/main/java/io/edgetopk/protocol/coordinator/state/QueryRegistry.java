@@ -230,8 +230,11 @@ public final class QueryRegistry {
         Stream<String> queryNames = getCatalog().listQueries().stream()
                 .map(RankingCatalog.Entry::name)
                 .filter(ended::containsKey);
-        return Stream.concat(queryNames, listExpiredNames(state.clock::getExpiryTimeMs).stream())
-                .toList();
+        // A removal that release 0.5 refused would take a catalog version, and so change the ids of later rankings.
+        LongUnaryOperator clock = state.entryFormatVersion < 6
+                ? createdAtMs -> state.getClockReading().expiryTimeMs()
+                : state.clock::getExpiryTimeMs;
+        return Stream.concat(queryNames, listExpiredNames(clock).stream()).toList();
     }
 
     /** {@code clock} gives the present time for a ranking's creation time. */

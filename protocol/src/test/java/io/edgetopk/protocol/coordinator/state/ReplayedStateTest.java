@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.edgetopk.protocol.GoldenFile;
 import io.edgetopk.protocol.coordinator.ParallelRunner;
 import io.edgetopk.protocol.coordinator.Stamp;
+import io.edgetopk.protocol.coordinator.log.Command;
+import io.edgetopk.protocol.coordinator.log.CommandCodec;
+import io.edgetopk.protocol.coordinator.query.QueryCommand;
+import io.edgetopk.protocol.ranking.OmittedSettings;
+import io.edgetopk.protocol.ranking.RankingDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,9 +17,12 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -54,6 +62,28 @@ class ReplayedStateTest {
             }
         }
         assertThat(comparisonCount).isGreaterThan(1);
+    }
+
+    @Test
+    void removalThatAnOutageHadSuspendedStaysRefused() {
+        long startMs = 1_800_000_000_000L;
+        var replayed = new ReplayedState();
+        var definition = RankingDefinition.fromFields(Map.of("ttl", "30s"));
+        applyCommand(replayed, new Stamp(1, 0, startMs), new Command.Initialize(1, Integer.SIZE, List.of()));
+        var barrier = new Command.Barrier(Command.Barrier.Cause.READ);
+        applyCommand(replayed, new Stamp(2, 0, startMs + 600_000), barrier);
+        var creation = new Command.PutRanking("incident", definition, OmittedSettings.NONE);
+        assertThat(applyCommand(replayed, new Stamp(2, 1000, startMs + 601_000), creation))
+                .isEmpty();
+        applyCommand(replayed, new Stamp(2, 60_000, startMs + 660_000), barrier);
+
+        var removal = new Command.UpdateQueries(QueryCommand.REMOVE_ENDED);
+        assertThat(applyCommand(replayed, new Stamp(2, 61_000, startMs + 661_000), removal))
+                .contains("no query has ended and no ranking has expired");
+    }
+
+    private static Optional<String> applyCommand(ReplayedState replayed, Stamp stamp, Command command) {
+        return replayed.applyCommand(stamp, CommandCodec.encode(command), ParallelRunner.SERIAL);
     }
 
     private static ReplicatedState importLog(List<String> lines) {
