@@ -80,6 +80,7 @@ class KafkaCheckpointsTest {
     @Test
     void metadataOfAnotherProgramIsNoCheckpoint() {
         assertThat(KafkaCheckpoints.parse("")).isEmpty();
+        assertThat(KafkaCheckpoints.parse("0a 1 2 3")).isEmpty();
         assertThat(KafkaCheckpoints.parseLegacy("0a 1 2 3")).isEmpty();
     }
 

@@ -49,6 +49,9 @@ class KafkaModelTest {
     /** The keys that a restore has removed, until every partition has been opened again. */
     private final Set<String> rolledBackKeys = new HashSet<>();
 
+    /** The fewest keys that those restores have left. The checkpoints up to there are still true. */
+    private int restoredKeyCount = Integer.MAX_VALUE;
+
     private final Set<Integer> reportedPartitions = new HashSet<>();
     private final Set<KafkaTestLog> begunLogs = new HashSet<>();
     private KafkaTestSystem system;
@@ -261,14 +264,15 @@ class KafkaModelTest {
         } else if (choice == 2 && backup != null) {
             List<String> keys = system.site.getKeys();
             system.site.restoreBackup(backup);
-            rolledBackKeys.addAll(
-                    keys.subList(Math.min(keys.size(), system.site.getKeys().size()), keys.size()));
+            int keyCount = Math.min(keys.size(), system.site.getKeys().size());
+            restoredKeyCount = rolledBackKeys.isEmpty() ? keyCount : Math.min(restoredKeyCount, keyCount);
+            rolledBackKeys.addAll(keys.subList(keyCount, keys.size()));
         } else if (choice > 2) {
             boolean isDiscarded = choice == 3;
             system.site.setResetTimeMs(++kafka.timeMs);
             system.site.resetLog(isDiscarded ? Integer.MAX_VALUE : random.nextInt(4));
             List<String> keys = system.site.getKeys();
-            if (!isDiscarded) {
+            if (keys.size() > restoredKeyCount) {
                 optionalKeys.addAll(rolledBackKeys);
             }
             rolledBackKeys.clear();
@@ -328,6 +332,20 @@ class KafkaModelTest {
         hasUnknownAck |= system.site.getKeys().size() > keyCount && (isFenced || hasNotice("HTTP 413"));
         checkCounts();
         checkReports();
+        removeReopenedKeys();
+    }
+
+    /** A partition that has sent a removed key again has noticed the restore. */
+    private void removeReopenedKeys() {
+        List<String> resentKeys =
+                system.site.getKeys().stream().filter(rolledBackKeys::contains).toList();
+        for (KafkaTestLog log : resentKeys.isEmpty() ? List.<KafkaTestLog>of() : kafka.logs) {
+            Set<String> keys = new HashSet<>();
+            log.entries.forEach(entry -> keys.addAll(entry.listKeys()));
+            if (resentKeys.stream().anyMatch(keys::contains)) {
+                rolledBackKeys.removeAll(keys);
+            }
+        }
     }
 
     /** Ends all faults, and runs the shippers until they are idle. */

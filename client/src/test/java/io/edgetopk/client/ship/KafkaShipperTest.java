@@ -200,6 +200,18 @@ class KafkaShipperTest {
     }
 
     @Test
+    void holdsAPartitionThatWasAddedBeforeAReset() throws IOException {
+        produceKeys(0, 3);
+        assertComplete();
+        system.stopShippers();
+        kafka.addPartition();
+        system.produceKeys(2, 3, State.COMMITTED);
+        system.site.resetLog(0);
+
+        assertFlagged(2);
+    }
+
+    @Test
     void holdsAPartitionWhoseOffsetHasExpiredAlone() throws IOException {
         produceKeys(0, 3);
         produceKeys(1, 3);
