@@ -41,6 +41,8 @@ Until the recovery ends, only an operator's command now writes an entry.
 It also restored one of two sites with the coordinator, twice. The first rule gave a tie to the cluster's own state, so versions went back. After a start of the whole group a tie is now a rollback.
 If most sites are restored too, the others still look like those of a rehearsal.
 
+Seed 88 with the phase forced had a reset after one that a fast clock had dated later. `lost_before` stayed equal, so the restore missed it. Each loss now raises that time by at least 1 ms.
+
 ## Not built
 
 | Option | Why |

@@ -392,6 +392,24 @@ final class RollbackTest {
         assertThat(cluster.getAnswer().version()).isGreaterThan(VersionEra.getMinVersion(2, 0));
     }
 
+    @Test
+    void resetIsRepeatedAlthoughAnEarlierOneHasALaterTime() {
+        cluster.leaderEpochOffsetMs = 600_000;
+        TestSite successor = replaceDiskOfAbsentSite();
+        cluster.leaderEpochOffsetMs = 0;
+        cluster.runFor(8000);
+        byte[] backup = cluster.coordinator.createSnapshot();
+        cluster.disconnect(successor);
+        cluster.runFor(3000);
+        cluster.commit(Commands.resetAndDiscard(absent.id));
+        cluster.runFor(3000);
+        Answer before = cluster.getAnswer();
+
+        restoreBackup(backup, majority);
+
+        assertThat(cluster.getAnswer().total()).isEqualTo(before.total());
+    }
+
     /** Every replica may report it, also after the sites have returned. */
     @Test
     void rollbackThatTheReplicasReportTakesEffectOnce() {

@@ -421,8 +421,9 @@ public final class SiteRegistry {
             site.endedAtMs = site.isRetired() || site.isMerged() ? endMs : SiteEntry.NOT_ENDED;
             SiteEntry saved = rankings.catalog.sites().get(site.id);
             if (site.lostBeforeMs == UNDATED_LOSS) {
+                // Each loss raises the time, whatever the clocks say, so that a restored cluster recognizes it.
                 site.lostBeforeMs = Math.max(
-                        saved == null ? SiteEntry.NO_LOSS : saved.lostBeforeMs(),
+                        saved == null ? SiteEntry.NO_LOSS : saved.lostBeforeMs() + 1,
                         site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs);
             }
             site.formerLabels.dateLabels(nowMs);
