@@ -13,6 +13,8 @@ Found by a model testing 0.5.0. Each answer was `live`, or exact, without a flag
 **Options that lost.** Counting the records of former labels needs the site and the leader to agree on a query's sites by something other than the hello's labels. Splitting a receiver's count needs a count for each
 merged log, which a certificate does not have.
 
+**Missed at first.** A model testing the fix found that the gap vanished once the site regained the labels and reported. It now stays while the site has no backfill of its own.
+
 **Still open.** A rebuild forgets former labels, because the catalog does not hold them. A query of the labels that a site has gained also counts the records that it saved before.
 
 **Cost.** Up to 16 sets of labels for each site in the snapshot. After a merge across groups, their counts are wide ranges until the window has passed the merge, and over all time for good.

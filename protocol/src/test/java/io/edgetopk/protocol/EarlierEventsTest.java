@@ -67,6 +67,18 @@ class EarlierEventsTest {
                 .isEqualTo(isNamed ? List.of(site.id) : List.of());
     }
 
+    @Test
+    void gapOfABackfillOutlastsTheReturnOfTheLabels() {
+        setLabels(site, Map.of("region", "us"));
+        createRanking(Map.of("sites", EUROPE, "backfill", "60s"));
+
+        setLabels(site, EUROPE);
+
+        RankingStatus filled = cluster.coordinator.getRankings().get("named");
+        assertThat(filled.answer().sites()).singleElement().returns(101L, Answer.Site::first).returns(1L, Answer.Site::gapFirst);
+        assertThat(filled.backfill().incompleteSiteCount()).isEqualTo(1);
+    }
+
     /** Asserts the symptom of a known issue. */
     @Test
     void knownBugRebuildForgetsFormerLabels() {

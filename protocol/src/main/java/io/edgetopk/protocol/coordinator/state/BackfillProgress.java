@@ -29,7 +29,7 @@ public record BackfillProgress(long countedFromMs, double share, int runningSite
             if (lacksEvents && site.isReachable() && !coverage.lacksInput()) {
                 runningCount++;
                 remainingShare += isUnreported ? 1 : computeRemainingShare(entry, coverage);
-            } else if (lacksEvents || site.findGap().lacksWholeLog(windowStartMs)) {
+            } else if (lacksEvents || site.findGap().lacksWholeLog(windowStartMs) || site.findGap().findFirst(coverage.first(), windowStartMs) == 1) {
                 incompleteCount++;
             }
         }

@@ -119,7 +119,17 @@ public final class LateAdoptions {
                         first, log.latestTimeMs() == LogSummary.UNKNOWN_TIME ? site.endedAtMs : log.latestTimeMs());
             }
         }
-        return findGap(site.id, coverage);
+        return findGap(site, coverage);
+    }
+
+    /** A site that regains the labels starts no backfill, so it still lacks what it saved when it had them before the creation. */
+    Gap findGap(SiteRecord site, Coverage coverage) {
+        long labelEndMs = ranking.hasBackfill() && coverage.gaps().isEmpty() && adoptions.containsKey(site.id)
+                ? site.formerLabels.findEndMs(ranking.definition())
+                : Long.MIN_VALUE;
+        return labelEndMs > ranking.countedFromMs() && coverage.first() > 1
+                ? new Gap(1, labelEndMs, coverage.first())
+                : findGap(site.id, coverage);
     }
 
     /** {@code wasExpected} is false if the site was merged before the creation, or if a rebuild has lost that knowledge. */

@@ -69,7 +69,7 @@ public final class RankedSite {
     /** Returns the first position of the gap in the period from {@code startMs} on, whose certificate has {@code period}, or {@link LateAdoptions#NO_GAP}. */
     public long findGapFirst(Coverage period, long startMs) {
         Coverage coverage = period.gaps().isEmpty() ? certificate.coverage() : period;
-        return ranking.lateAdoptions.findGap(site.id, coverage).findFirst(Long.MAX_VALUE, startMs);
+        return ranking.lateAdoptions.findGap(site, coverage).findFirst(Long.MAX_VALUE, startMs);
     }
 
     LateAdoptions.Gap findGap() {
