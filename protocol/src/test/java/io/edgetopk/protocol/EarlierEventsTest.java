@@ -75,7 +75,10 @@ class EarlierEventsTest {
         setLabels(site, EUROPE);
 
         RankingStatus filled = cluster.coordinator.getRankings().get("named");
-        assertThat(filled.answer().sites()).singleElement().returns(101L, Answer.Site::first).returns(1L, Answer.Site::gapFirst);
+        assertThat(filled.answer().sites())
+                .singleElement()
+                .returns(101L, Answer.Site::first)
+                .returns(1L, Answer.Site::gapFirst);
         assertThat(filled.backfill().incompleteSiteCount()).isEqualTo(1);
     }
 
