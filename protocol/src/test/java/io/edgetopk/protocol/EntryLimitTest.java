@@ -62,7 +62,17 @@ class EntryLimitTest {
     /** Asserts the symptom of a known issue. Borders of 0 would prove this ranking within the limit. */
     @Test
     void knownBugRankingStaysBlockedWhileItsKeysFillItsShareExactly() {
-        TestCluster small = new TestCluster(2, new CoordinatorSettings(5, false, 6));
+        assertThat(rankSixKeys(6).blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
+        assertThat(rankSixKeys(11).blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
+    }
+
+    @Test
+    void sixKeysAreRankedWithinTwelveEntries() {
+        assertThat(rankSixKeys(12).status()).isEqualTo(Answer.Status.LIVE);
+    }
+
+    private static Answer rankSixKeys(int maxTrackedEntries) {
+        TestCluster small = new TestCluster(2, new CoordinatorSettings(5, false, maxTrackedEntries));
         for (int second = 0; second < 10; second++) {
             for (int index = 0; index < 3; index++) {
                 for (TestSite site : small.sites) {
@@ -71,8 +81,7 @@ class EntryLimitTest {
             }
             small.runFor(1000);
         }
-
-        assertThat(small.getAnswer().blockedReason()).isEqualTo(Answer.BlockedReason.STATE_LIMIT);
+        return small.getAnswer();
     }
 
     @Test

@@ -441,8 +441,9 @@ public final class RankingInvariants {
     /** Within a generation the covered positions only grow, on one branch of the expected log, and the window never goes back. */
     private void checkSameBranches(Answer older, Answer answer, long createdAtMs) {
         for (Answer.Site before : older.sites()) {
+            // Every kept log is of a replaced disk, so that excuses counts only after a rebuild.
             boolean hasCounts = before.watermark() >= before.first()
-                    && !getExpectedLog(before.id()).hasReplacedDisk();
+                    && !(isRebuilt && getExpectedLog(before.id()).hasReplacedDisk());
             if (mayBeDropped(before.id())
                     && !hasCounts
                     && findSite(answer, before.id()).isEmpty()) {
