@@ -419,19 +419,26 @@ public final class SiteRegistry {
             // An end is dated once. A later entry's clock can be behind, and an earlier date would hide missing events.
             long endMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
             site.endedAtMs = site.isRetired() || site.isMerged() ? endMs : SiteEntry.NOT_ENDED;
+            SiteEntry saved = rankings.catalog.sites().get(site.id);
             if (site.lostBeforeMs == UNDATED_LOSS) {
-                site.lostBeforeMs = site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs;
+                site.lostBeforeMs = Math.max(
+                        saved == null ? SiteEntry.NO_LOSS : saved.lostBeforeMs(),
+                        site.endedAtMs == SiteEntry.NOT_ENDED ? nowMs : site.endedAtMs);
             }
             site.formerLabels.dateLabels(nowMs);
             site.checkInvariants();
-            SiteEntry saved = rankings.catalog.sites().get(site.id);
             int revision = saved == null ? 0 : saved.revision();
             long revokedBeforeMs = rankings.catalog.getRevokedBeforeMs(site.id);
             SiteEntry entry = site.toEntry(revision, revokedBeforeMs, formatVersion);
             boolean isChanged = saved == null
                     ? entry.hasEnded() || entry.generation() > 1 || entry.isForked()
                     : !entry.equals(saved);
-            if (isChanged && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
+            // Until a restored cluster has every site's catalog, only an operator's command may supersede a lost entry.
+            SiteEntry previous = rankings.catalog.getSite(site.id);
+            boolean isDeferred = site.isFromBackup
+                    && entry.lostBeforeMs() == previous.lostBeforeMs()
+                    && (!entry.hasEnded() || entry.endedAtMs() == previous.endedAtMs());
+            if (isChanged && !isDeferred && !site.isAwaited() && (site.hasJoined || hasSavedEntries)) {
                 changed.add(site.toEntry(
                         Math.max(revision + 1, VersionEra.getMinCatalogVersion(versionEra)),
                         revokedBeforeMs,
