@@ -183,6 +183,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Second review of the tests that changed for 0.4.0](second-review-of-tests-changed-in-0.4.md)
 - [Third review of the tests that changed for 0.4.0](third-review-of-tests-changed-in-0.4.md)
 - [Tests that 0.5 changed](review-of-tests-changed-in-0.5.md)
+- [Tests that 0.6 changed](review-of-tests-changed-in-0.6.md)
 
 ## Bugs
 

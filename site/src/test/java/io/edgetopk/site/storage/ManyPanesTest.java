@@ -118,8 +118,14 @@ final class ManyPanesTest {
             for (int batch = 0; batch < BATCH_COUNT; batch++) {
                 site.commitEvents(50_000, 0);
             }
-            // Each batch nearly fills the tables, and no spill may leave them full.
-            assertThat(site.fixture.store.getStatistics().spillCount()).isBetween(1L, (long) BATCH_COUNT);
+            long spillCount = site.fixture.store.getStatistics().spillCount();
+            assertThat(spillCount).isBetween(1L, (long) BATCH_COUNT);
+            // Each of those batches nearly fills the tables. Only small ones show that a spill does not leave them
+            // full.
+            for (int batch = 0; batch < BATCH_COUNT; batch++) {
+                site.commitEvents(1000, 0);
+            }
+            assertThat(site.fixture.store.getStatistics().spillCount()).isLessThanOrEqualTo(spillCount + 1);
             site.openStore(new MemoryDisk()); // Frees the heap of the first store.
             site.openStore(disk);
             site.checkCounts(100);
