@@ -30,7 +30,9 @@ public final class Globs {
 
     static void checkFollowedPattern(Path pattern) throws IOException {
         checkSyntax(pattern);
-        if (RotationNames.isArchive(pattern)) {
+        if ((pattern + "/").contains("/**/")) {
+            throw createError(pattern, "** is not supported; give one pattern with * for each depth");
+        } else if (RotationNames.isArchive(pattern)) {
             throw createError(
                     pattern,
                     "a compressed file cannot be followed. Without the last extension, the pattern also takes the"
@@ -41,9 +43,7 @@ public final class Globs {
     static void checkSyntax(Path pattern) throws IOException {
         for (Path prefix = pattern; prefix != null && Directories.isPattern(prefix); prefix = prefix.getParent()) {
             String name = RotationNames.getName(prefix);
-            if (name.equals("**")) {
-                throw createError(pattern, "** is not supported; give one pattern with * for each depth");
-            } else if (name.matches("(?s).*\\[.*\\[:[a-z]+:].*")) {
+            if (name.matches("(?s).*\\[.*\\[:[a-z]+:].*")) {
                 throw createError(pattern, "a named class is not supported; give a range such as [0-9]");
             } else if (name.matches("(?s).*\\{[^,}]*\\.\\.[^,}]*}.*")) {
                 throw createError(pattern, "a sequence is not supported; give a list such as {1,2,3}");

@@ -342,16 +342,26 @@ final class RotatedFiles {
      * deletes the oldest file, and a rotation keeps the order of the others.
      */
     boolean canReplaceMember(FileStatus file) {
-        boolean hasOlderMember = false;
+        var olderMembers = new ArrayList<Generation>();
         for (Generation member : earlierPaths.keySet()) {
             boolean isRotation = !member.id.equals(log.liveId)
                     && (member.status == Status.ACTIVE || member.status == Status.EXCLUDED);
-            if (member.isGone && member.hasRecords && ((hasOlderMember && isRotation) || canHaveNameOf(member, file))) {
+            if (member.isGone
+                    && member.hasRecords
+                    && ((isRotation && olderMembers.stream().anyMatch(other -> !hadNewerName(other, member)))
+                            || canHaveNameOf(member, file))) {
                 return true;
+            } else if (!member.isGone && isRotation) {
+                olderMembers.add(member);
             }
-            hasOlderMember |= !member.isGone && isRotation;
         }
         return false;
+    }
+
+    /** The table orders generations as they were found, and an archive can be found after a later file. */
+    private boolean hadNewerName(Generation member, Generation vanished) {
+        return isShifted(member, 0)
+                && compareInDirectory(Objects.requireNonNull(earlierPaths.get(member)), vanished.file.path()) > 0;
     }
 
     /** Returns whether the rotations since the last scan can have given {@code vanished} the name of {@code file}. */

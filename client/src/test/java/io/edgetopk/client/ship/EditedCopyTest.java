@@ -137,4 +137,22 @@ class EditedCopyTest extends ShipTestBase {
         log.appendTo(".edited", Files.readString(log.getPath(".1")).toUpperCase(Locale.ROOT));
         Files.move(log.getPath(".edited"), log.getPath(".1"), StandardCopyOption.REPLACE_EXISTING);
     }
+
+    @Test
+    void retentionOfAFileThatWasFoundAfterANewerOneHoldsNothing() throws IOException {
+        log.append(A);
+        assertComplete(A);
+        log.rotateByRename();
+        assertComplete(A);
+        follower.close();
+        log.appendTo(".2", B);
+        assertHeld(A, "access.log.2");
+        adoptFile(".2");
+        assertComplete(A + B);
+        follower.close();
+        log.append(C);
+        log.rotateByCopy();
+        Files.delete(log.getPath(".3"));
+        assertComplete(A + B + C);
+    }
 }

@@ -125,7 +125,7 @@ class NeighborLogsTest extends ShipTestBase {
     @CsvSource({
         "access-443.log, access-443-*.log*, access-443-2027010%d.log",
         "www.log, old/*, old/2027010%d_080000.log",
-        "www.log, old/*, old/www.log-2027010%d.log"
+        "www.log, old/**, old/www.log-2027010%d.log"
     })
     void countsTheUnseenRotationsThatTheGlobNames(String liveName, String glob, String rotatedName) throws IOException {
         Files.createDirectory(resolve("old"));
