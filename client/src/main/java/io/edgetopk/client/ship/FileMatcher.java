@@ -271,7 +271,7 @@ final class FileMatcher {
                                 || RotationNames.resembles(known.path(), file.path())));
     }
 
-    /** An empty generation loses its file only if that was the temporary file of a compression, and so it was no log. */
+    /** An empty generation is forgotten, as its file was the temporary file of a compression, or will be held as unreadable. */
     private void dropFile(Generation generation) {
         detachFile(generation);
         if (generation.fingerprint.isEmpty()) {
@@ -333,7 +333,8 @@ final class FileMatcher {
             }
             return contains(content, generation.fingerprint);
         } catch (AccessDeniedException e) {
-            return true;
+            // Without a birth time, only the content would tell a changed file from the next one with its inode.
+            return generation.isUnread() || (file.hasBirthTime() && generation.file.hasBirthTime());
         }
     }
 

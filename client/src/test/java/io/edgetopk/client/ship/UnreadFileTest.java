@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,5 +87,24 @@ class UnreadFileTest extends ShipTestBase {
         }
         log.compress(".1");
         assertComplete(listKeys("/a", "/b", "/d"));
+    }
+
+    @Test
+    void unreadableFileWithoutABirthTimeIsNotTakenForTheOneThatHadItsInode() throws IOException {
+        log.append(A);
+        log.rotateByRename();
+        assertComplete("");
+        follower.close();
+        var table = new FileTable(settings.stateDirectory());
+        table.update(() -> List.copyOf(table.getGenerations()).forEach(generation -> {
+            generation.file = generation.file.withoutBirthTime();
+            table.put(generation);
+        }));
+        Files.writeString(log.getPath(".1"), B + C);
+        try (var hook = new FileAccessHook(directory.toRealPath())) {
+            hook.denyReading(log.getPath(".1"));
+            follower.pollUntilIdle();
+        }
+        assertHeld("", "access.log.1");
     }
 }
