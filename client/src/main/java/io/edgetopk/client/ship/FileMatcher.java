@@ -267,6 +267,7 @@ final class FileMatcher {
                 && !(known.hasBirthTime() && file.hasBirthTime())
                 && !known.isUnchanged(file)
                 && (generation.isGone
+                        || generation.status == Status.IGNORED
                         || !(RotationNames.isSameLog(known.path(), file.path())
                                 || RotationNames.resembles(known.path(), file.path())));
     }

@@ -71,7 +71,7 @@ final class RotatedFiles {
         Optional.ofNullable(live).ifPresent(file -> livePaths.add(file.path()));
         Optional.ofNullable(log.realPath).ifPresent(livePaths::add);
         livePaths.forEach(path -> directories.add(path.getParent()));
-        owners = new RotationOwners(table, livePaths, listings);
+        owners = new RotationOwners(table, log, livePaths, listings);
         for (Path pattern : resolveGlobs(globs, directories)) {
             for (Path directory : Directories.expandDirectories(Objects.requireNonNull(pattern.getParent()))) {
                 directories.add(directory.toRealPath());

@@ -29,11 +29,14 @@ final class RotationOwners {
     private final Set<String> ownNames = new HashSet<>();
     private final Set<String> neighborNames = new HashSet<>();
 
-    RotationOwners(FileTable table, Collection<Path> livePaths, Directories listings) throws IOException {
+    RotationOwners(FileTable table, FollowedLog log, Collection<Path> livePaths, Directories listings)
+            throws IOException {
         this.listings = listings;
         for (Path path : livePaths) {
             ownNames.add(RotationNames.getName(path));
-            ownNames.addAll(listLogNames(path));
+            if (!path.endsWith(log.path.getFileName())) { // A link can lead to a dated file.
+                listLogNames(path).forEach(this::addOwnName);
+            }
         }
         Set<Path> directories = livePaths.stream().map(Path::getParent).collect(Collectors.toSet());
         for (Path directory : directories) {
@@ -56,6 +59,13 @@ final class RotationOwners {
             }
         }
         return names.isEmpty() ? Owner.NONE : Owner.UNKNOWN_LOG;
+    }
+
+    /** A name can have several numbers, as the part {@code app-20270110.log.2} of a dated file has. */
+    private void addOwnName(String name) {
+        if (ownNames.add(name)) {
+            listings.listLogNames(name).forEach(this::addOwnName);
+        }
     }
 
     private List<String> listLogNames(Path path) {

@@ -143,4 +143,35 @@ class NeighborLogsTest extends ShipTestBase {
         followed.append(C);
         assertComplete(A + B + C);
     }
+
+    @Test
+    void numberedLogLeavesOutTheRotationsOfTheLogWithoutTheNumber() throws IOException {
+        Files.createDirectory(resolve("old"));
+        nameRotatedFiles("old/*");
+        followPattern("access.8080.log");
+        var followed = new TestLog(resolve("access.8080.log"));
+        followed.append(A);
+        assertComplete(A);
+        log.append(B);
+        for (String name : List.of("access.log", "access.8080.log")) {
+            Files.move(resolve(name), resolve("old/" + name + ".1"));
+            Files.createFile(resolve(name));
+        }
+        assertComplete(A);
+    }
+
+    @Test
+    void countsTheUnseenPartsOfADatedFileBehindALink() throws IOException {
+        nameRotatedFiles("app-*");
+        Path first = resolve("app-20270110.log.1");
+        new TestLog(first).append(A);
+        moveLink(log.getPath(""), first);
+        assertComplete(A);
+        follower.close();
+        new TestLog(resolve("app-20270111.log")).append(B);
+        new TestLog(resolve("app-20270111.log.1")).append(C);
+        new TestLog(resolve("app-20270112.log.1")).append("live\n");
+        moveLink(log.getPath(""), resolve("app-20270112.log.1"));
+        assertComplete(A + B + C + "live\n");
+    }
 }
