@@ -6,6 +6,8 @@ Found by a model testing 0.5.0. After an outage of 70 s, a ranking with `ttl=90s
 
 **Fix.** Only the jump itself is in doubt. For an hour, the part of it beyond a minute adds nothing to the age of rankings that precede it, and later rankings are not affected. The ranking above was gone 16 s after its end.
 
+**Missed at first.** A model testing the fix found that a ranking created in the 5 s before the time was known again counted as an earlier one.
+
 **Still open.** An earlier ranking outlives its time by the outage less a minute, up to an hour. The monotonic clock of a site that ran through the outage could vouch for it, but no report carries that.
 
 **Cost.** 8 bytes in the snapshot.

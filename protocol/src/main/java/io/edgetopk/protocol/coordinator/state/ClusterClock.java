@@ -75,7 +75,9 @@ final class ClusterClock {
      */
     long getExpiryTimeMs(long createdAtMs) {
         long knownMs = isKnown ? timeMs.orElse(0) : 0;
-        boolean precedesRecentJump = knownMs < expiryResumesAtMs && createdAtMs < expiryResumesAtMs - EXPIRY_DELAY_MS;
+        // A jump is seen only once the time is known, and no creation before it is within an election's length of that.
+        long jumpStartMs = expiryResumesAtMs - EXPIRY_DELAY_MS - MAX_ELECTION_MS;
+        boolean precedesRecentJump = knownMs < expiryResumesAtMs && createdAtMs < jumpStartMs;
         return Math.max(0, precedesRecentJump ? knownMs - jumpMs : knownMs);
     }
 

@@ -84,7 +84,7 @@ class ClusterClockTest {
         runFor(10, 0, 0, 0, 0);
 
         assertThat(clock.getExpiryTimeMs(earlierMs)).isBetween(earlierMs + 60_000, earlierMs + 70_000);
-        assertThat(clock.getExpiryTimeMs(nowMs)).isEqualTo(nowMs);
+        assertThat(clock.getExpiryTimeMs(earlierMs + outageMs)).isEqualTo(nowMs);
         runFor(3600, 0, 0, 0, 0);
         assertThat(clock.getExpiryTimeMs(earlierMs)).isEqualTo(nowMs);
     }
