@@ -22,6 +22,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Room for 100 rankings](ranking-admission.md)
 - [The limit on totals](limit-on-totals.md)
 - [The current view](current-view.md): a fresh answer while a site is lost
+- [Silent sites](silent-sites.md): no site holds the others' cuts
 - [Rankings over labelled sites](regional-rankings.md)
 
 ## Links and their bytes
@@ -57,6 +58,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [The restart gate](restart-gate.md): why a restored replica loses no commit
 - [A restart without the peer that is down](volatile-record.md): the record in `/dev/shm`
 - [Answers after the coordinators are restored from backups](restored-coordinators.md)
+- [When a site's saved state may change the cluster](hellos-and-recoveries.md)
 - [Changing the membership](membership-change.md)
 - [Guards against faults of Ratis 3.3.1](ratis-guards.md)
 - [Failover time](failover-time.md)
@@ -66,6 +68,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Erasing a deleted ranking from the coordinators' disks](erasing-deleted-rankings.md)
 - [Versions without a clock, and formats that can change](versions-and-formats.md)
 - [One format in the live code, and an importer for the others](importer.md)
+- [The step to format 6](step-to-format-6.md): a replay instead of a frozen copy
 
 ## Reads, history and queries
 
@@ -94,6 +97,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Windows and the limit of 2^60](window-weights.md)
 - [What rankings share at a site](shared-site-work.md)
 - [A ranking for each host](a-ranking-for-each-host.md)
+- [One budget for a site's heap](heap-budget.md)
 - [Costs that grow with age](costs-that-grow-with-age.md)
 - [Pauses of acknowledgements](acknowledgement-pauses.md)
 - [A site that frees its own disk](full-site-disk.md)
@@ -167,7 +171,6 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [Where the time goes](where-the-time-goes.md): a profile of late answers on 400 sites
 - [Routine events on real sites](routine-events.md)
 - [Release 0.5 at the full load](release-at-full-load.md)
-- [Release 0.5 at the full load](release-at-full-load.md)
 
 ## Reviews and promise checks
 
@@ -207,6 +210,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [Spills kept rankings blocked under a small memory limit](bugs/spills-block-skewed-rankings.md)
 - [A ranking at rest stayed at `state_limit` although its proof fitted](bugs/state-limit-at-rest.md)
 - [A full watch list blocks a ranking for good](bugs/watch-list-fills-the-capacity.md)
+- [A tie at rank k took one round for each tied key](bugs/tied-locators-took-a-round-each.md)
 
 ### Links and sessions
 
@@ -223,6 +227,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A site was late for 11 s after UDP had worked for a moment](bugs/slow-fallback-when-udp-ends-at-once.md)
 - [A bulk report that waited at the leader could end its session](bugs/waiting-bulk-report-lost-key-names.md)
 - [A site gave up a working relay 10 s after one late report](bugs/working-relay-given-up.md)
+- [Lost datagrams were requested too rarely, or repeated too often](bugs/datagram-repairs-too-rare-or-too-many.md)
+- [One site froze the current view of all others](bugs/one-site-held-all-cuts.md)
+- [A slow tick sent one message for each ranking](bugs/slow-tick-sends-a-frame-for-each-ranking.md)
 
 ### Raft and replicas
 
@@ -258,6 +265,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A replica stopped applying entries after two snapshots in a row](bugs/snapshot-during-a-load.md)
 - [A stalled disk at the leader stopped all replicas](bugs/stalled-leader-disk.md)
 - [Damage to a committed Raft entry was taken for a torn write](bugs/zeroed-sector-truncates-raft-log.md)
+- [After a forced recovery, a returning replica served another state](bugs/forced-recovery-repeated-a-term.md)
+- [A coordinator could not start from its own snapshot](bugs/snapshot-exceeds-the-heap-at-a-start.md)
+- [No leader is elected with the vote of an emptied replica](bugs/vote-of-an-empty-disk-is-ignored.md)
 
 ### Merges, resets and rebuilds
 
@@ -296,6 +306,12 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A lost disk or a recent backup loses unreported events](bugs/unreported-events-of-a-restored-backup.md)
 - [The upgrade lists a site that release 0.3 had merged as missing from the open periods](bugs/upgrade-excludes-merged-site.md)
 - [A whole period was flagged for wrong times that ended before it](bugs/window-degraded-after-merge.md)
+- [Three forks had no flag](bugs/forks-without-a-flag.md)
+- [A merge hid the gap of a site that had never adopted a ranking](bugs/merge-hides-an-adoption-gap.md)
+- [One site's hello changed a healthy cluster](bugs/one-hello-changes-a-healthy-cluster.md)
+- [A restore guessed which commands had followed the backup](bugs/restore-guesses-the-lost-commands.md)
+- [`sites list` and `/readyz` failed while a restored cluster waited for one site](bugs/sites-list-waits-for-a-recovery.md)
+- [Two reads did not come from the confirmed state](bugs/views-outlive-the-confirmed-state.md)
 
 ### Clocks and staleness
 
@@ -308,6 +324,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [The stale flag could be late when a site's clock gained](bugs/stale-flag-was-late-under-drift.md)
 - [Wrong event times lost their flag when their process ended](bugs/unconfirmed-times-of-an-ended-process.md)
 - [A window without a reporting site kept its events for ever](bugs/unreported-window-never-expires.md)
+- [A creation took the time of a leader whose clock was behind](bugs/creation-under-a-slow-leader.md)
+- [After a coordinator outage, no time to live ended for an hour](bugs/outage-suspends-time-to-live.md)
+- [A site deleted and expired by times that it had not checked](bugs/site-deletes-by-an-unchecked-clock.md)
 
 ### Final answers and history
 
@@ -344,6 +363,8 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A reset during a rebuild deleted the counts of every open period](bugs/reset-in-rebuild-drops-open-periods.md)
 - [A restore of the coordinators hid final answers for an hour](bugs/restore-hides-final-answers-for-an-hour.md)
 - [A replica that installed a snapshot stored another final answer](bugs/snapshot-gives-a-second-final-answer.md)
+- [One late record removed the whole backfill from a final answer](bugs/late-record-ends-a-final-backfill.md)
+- [A site forgot a stopped shipper, and a final answer lacked its lines without a flag](bugs/site-forgets-a-stopped-shipper.md)
 
 ### Queries and backfill
 
@@ -353,6 +374,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A query lacked records that were dated ahead, without a gap](bugs/lost-records-dated-ahead.md)
 - [The purge of the Raft log could delete its new segment](bugs/purge-deletes-new-raft-segment.md)
 - [A purge left the queries in each site's log](bugs/purge-left-queries-in-the-log.md)
+- [Five answers judged a site's earlier events by its present state](bugs/answers-omit-a-sites-earlier-events.md)
+- [A query omitted wrongly dated records, and was `live`](bugs/query-hides-mistimed-records.md)
+- [Spills starved a backfill, and with it a period's final answer](bugs/spills-starved-a-backfill.md)
 
 ### A site's disk and memory
 
@@ -366,6 +390,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A batch that did not fit the disk blocked all later ones](bugs/refused-batch-blocks-later-batches.md)
 - [A refused batch filled the disk with its keys](bugs/refused-batch-fills-disk.md)
 - [Windows filled the disk while a site reached no coordinator](bugs/windows-do-not-expire-without-a-leader.md)
+- [Recent certificates exhausted a site's heap, also at each restart](bugs/certificate-history-exhausts-the-heap.md)
+- [Windows with many panes exhausted a site's heap](bugs/many-panes-exhaust-the-heap.md)
+- [The retained fields of one batch exhausted the heap](bugs/retained-fields-exhaust-the-heap.md)
 
 ### Mirrors
 
@@ -395,6 +422,9 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [A request that timed out was never retried](bugs/timed-out-request-not-retried.md)
 - [A response that ended early was not retried](bugs/truncated-response-not-retried.md)
 - [A full batch never arrived over a slow link](bugs/upload-stalls-on-slow-link.md)
+- [`dedup=body` forgot recent bodies when other senders filled the table](bugs/bodies-were-forgotten-on-disk.md)
+- [A late offset walked and held every newer page of its source](bugs/offset-pages-were-a-linked-list.md)
+- [An OTLP retry counted twice although its records had distinct times in nanoseconds](bugs/otlp-retry-with-fine-event-times.md)
 
 ### Parsing records
 
@@ -468,6 +498,20 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [Unshipped lines vanished with their file](bugs/unshipped-lines-vanish-with-their-file.md)
 - [xz archives were skipped with unshipped lines](bugs/unsupported-archives-were-misjudged.md)
 - [A new URL made the follower forget a directory link's target](bugs/url-change-forgets-link-target.md)
+- [A lost disk got only the last 12 s of its unreported Kafka records again](bugs/kafka-checkpoints-covered-12-seconds.md)
+- [Periods closed as complete while Kafka records waited](bugs/kafka-lag-was-the-consumers-view.md)
+- [Kafka records were skipped or counted twice, because a position was only an offset](bugs/kafka-position-was-only-an-offset.md)
+- [A large Kafka record was dropped, and records of many invalid lines stopped the topic](bugs/kafka-record-was-taken-for-a-line.md)
+- [Ordinary Kafka settings stopped `ship`, and commits could exceed a broker's limit](bugs/kafka-settings-and-commit-size.md)
+- [The start of a Kafka topic changed with faults, because it was inferred](bugs/kafka-start-was-inferred.md)
+- [After a power loss, `ship` sent a reset site lines that the cluster had kept](bugs/ship-checkpoints-were-not-synced.md)
+- [One file of a pattern stopped `ship` for all](bugs/ship-checks-each-path-of-a-pattern.md)
+- [`ship` compared a file once, and with a stale part of its table](bugs/ship-compares-with-a-stale-table.md)
+- [`ship` counted the files of other logs](bugs/ship-counts-files-of-other-logs.md)
+- [Two followers with one state directory miscounted](bugs/ship-followers-share-a-table.md)
+- [`ship` guessed about an idle deleted file, an edited rotation and a header](bugs/ship-guessed-where-it-should-wait.md)
+- [A stop dropped the lines that `ship` had taken from a pipe](bugs/ship-stop-drops-piped-lines.md)
+- [`ship` took unknown content for empty or finished](bugs/ship-takes-unknown-content-for-empty.md)
 
 ### Security and abusive clients
 
@@ -507,6 +551,7 @@ Each file has one cause. The [known issues](../docs/known-issues.md) say which a
 - [`rankings create` failed with 504 after its command was committed](bugs/slow-barrier-fails-ranking-creation.md)
 - [A command that had timed out ran later](bugs/timed-out-delete-removes-new-ranking.md)
 - [Five small faults in errors and messages](bugs/unclear-errors-for-unusual-input.md)
+- [Exports, histories and alerts each decided alone what an answer lacks](bugs/exports-and-alerts-omit-what-an-answer-lacks.md)
 
 ### Tests and checks
 
