@@ -15,6 +15,6 @@ merged log, which a certificate does not have.
 
 **Missed at first.** A model testing the fix found that the gap vanished once the site regained the labels and reported. It now stays while the site has no backfill of its own.
 
-**Still open.** A rebuild forgets former labels, because the catalog does not hold them. A query of the labels that a site has gained also counts the records that it saved before.
+**Still open.** A site that is listed for its former labels stays listed as retired after its gap has left the window, because a ranking never removes a listed site. A rebuild forgets former labels, because the catalog does not hold them. A query of the labels that a site has gained also counts the records that it saved before.
 
 **Cost.** Up to 16 sets of labels for each site in the snapshot. After a merge across groups, their counts are wide ranges until the window has passed the merge, and over all time for good.

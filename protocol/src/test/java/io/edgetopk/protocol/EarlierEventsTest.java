@@ -84,6 +84,26 @@ class EarlierEventsTest {
 
     /** Asserts the symptom of a known issue. */
     @Test
+    void knownBugSiteStaysListedAfterTheWindowHasPassedItsFormerLabels() {
+        setLabels(site, Map.of("region", "us"));
+        setLabels(other, EUROPE);
+        createRanking(Map.of("sites", EUROPE, "window", "20s"));
+
+        cluster.runFor(40_000);
+
+        assertThat(cluster.coordinator
+                        .getRankings()
+                        .get("named")
+                        .answer()
+                        .sites()
+                        .get(0))
+                .returns(site.id, Answer.Site::id)
+                .returns(Answer.SiteState.RETIRED, Answer.Site::state)
+                .returns(NO_GAP, Answer.Site::gapFirst);
+    }
+
+    /** Asserts the symptom of a known issue. */
+    @Test
     void knownBugRebuildForgetsFormerLabels() {
         setLabels(site, Map.of("region", "us"));
         long clusterId = cluster.coordinator.getClusterId().orElseThrow();
