@@ -29,6 +29,8 @@ snapshot and a log of format 5, with a different split between the two on each r
 A log can hold entries of format 4, then 0.5.0's own import, and then entries of format 5, if 0.5.0 took no snapshot after its import. The last chunk therefore goes through the same path as a snapshot
 from disk, and can begin the old phase again. A replica reports the new format only after a command of that format, so 0.5.0 can still open a directory that 0.6.0 has only read.
 
+The archive of 0.5.0 first had each node's `volatile-record-id`. The second test that opened it then found the first one's record in `/dev/shm`, and rightly took its disks for a backup.
+
 ## Cost
 
 The upgrade is that of 0.5.0: all coordinators together, with 503 during the import, and then the sites. Rates start again, because the import has no trends.

@@ -101,4 +101,6 @@ with tempfile.TemporaryDirectory() as directory:
             shutil.rmtree(path) if path.is_dir() else path.unlink()
     for path in root.glob("data/*/reserve") if IS_CRASHED else []:  # Random bytes, which a start writes again.
         path.unlink()
+    for path in root.glob("data/*/volatile-record-id"):  # Two tests would share its record, and the second would look like a restore.
+        path.unlink()
     shutil.make_archive(str(Path(__file__).with_name(f"cluster-{sys.argv[2]}")), "zip", root)

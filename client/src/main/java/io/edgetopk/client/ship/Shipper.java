@@ -215,7 +215,7 @@ public final class Shipper {
         session = session == null ? new SiteSession(site, files, settings) : session;
         FileStatus status = FileStatus.readReal(givenPath);
         if (status == null && isPattern(givenPath)) {
-            throw new IOException("no file has this name, and only --follow expands a pattern; remove its quotes");
+            throw new IOException("no such file, and only --follow expands a pattern; remove its quotes");
         } else if (status == null) {
             throw new NoSuchFileException(givenPath.toString());
         }

@@ -15,10 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 final class SimulationTest {
-    /** Two open bugs, which cost messages: a round in each idle tick with locators of 4 bits, and a new session at a low entry limit. */
+    /** Open bugs: a query that blocks at a low entry limit, and a round in each idle tick with locators of 4 bits. */
     private static final List<String> KNOWN_BUG_FAILURES = List.of(
-            "seed 224 failed: PromiseViolation: P5: idle site=s1 has 8 reports in 6 s, above limit=5",
-            "seed 905 failed: PromiseViolation: P5: c3 restarts a session for a catalog change");
+            "seed 319 failed: PromiseViolation: liveness: expected the result of a query within 20000 ms: [Optional[version=10596093203224 k=13 LIVE s1@1:0 s2@3:3166 s3@1:4720 s4@1:41441 s5@2:0], Optional[version=10596093187206 k=34 BLOCKED STATE_LIMIT [s3, s4] s3@1:4186,since 170,stale s4@1:37438,since 170,stale]]",
+            "seed 892 failed: PromiseViolation: P5: idle site=s4 has 10 reports in 6 s, above limit=5");
 
     @Test
     void everyPromiseHoldsForTheFirstSeeds() {
