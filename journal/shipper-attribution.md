@@ -21,7 +21,7 @@ For the third release, plain use of logrotate made `ship` miscount without a mes
 | Any match of the glob | 0.5.0. Other logs count |
 | `old/*` supplies only a directory for logrotate's names | Not built: it drops schemes that work today |
 | The shortest log name; learn one other name from a member | Built first. A model testing it found two silent losses and a needless hold |
-| **The longest known name. A wildcard's other matches count for a log that has used such names** | Chosen. One regression remains, below |
+| **The longest known name. A wildcard's other matches count for a log that has used such names** | Chosen. An unfollowed name with a date is no neighbor, as it can be a rotation with parts |
 
 ## Wrong guesses that the model found
 
@@ -45,6 +45,5 @@ equalled the start of the live file; its client repeated its URLs.
 ## What remains
 
 - Seeds 2,000 to 2,999 failed in 10 of 2,000 histories. Four of the 1,000 without an operator held or missed a file needlessly. Of the others, four lacked lines without a flag, and two counted lines twice.
-- A live file that is renamed to `app-DATE.log`, `app-DATE.1.log` and so on loses unseen parts, which are taken for a neighbor's. 0.5.0 counted them.
 - A pattern that matches `access.1.log` follows it as a log. Without `--rotated`, 16 of 120 such histories failed. Taking these names for rotations would hold separate logs like `worker.1.log`.
 - A lost state directory still counts files again. Stream ids derived from the content were considered and not built: a new directory is the documented way to count a file again, and two directories would then share a stream.

@@ -40,7 +40,9 @@ final class RotationOwners {
         }
         Set<Path> directories = livePaths.stream().map(Path::getParent).collect(Collectors.toSet());
         for (Path directory : directories) {
-            listings.listFiles(directory).forEach(file -> neighborNames.add(RotationNames.getName(file.path())));
+            listings.listFiles(directory).stream()
+                    .filter(file -> listLogNames(file.path()).isEmpty()) // A dated file can be a rotation with parts.
+                    .forEach(file -> neighborNames.add(RotationNames.getName(file.path())));
         }
         table.getLogs().stream()
                 .map(other -> other.realPath)

@@ -174,4 +174,17 @@ class NeighborLogsTest extends ShipTestBase {
         moveLink(log.getPath(""), resolve("app-20270112.log.1"));
         assertComplete(A + B + C + "live\n");
     }
+
+    @Test
+    void countsTheUnseenPartsOfADatedRotation() throws IOException {
+        nameRotatedFiles("app-*");
+        log.append(A);
+        assertComplete(A);
+        follower.close();
+        Files.move(log.getPath(""), resolve("app-20270110.log"));
+        log.append(B);
+        Files.move(log.getPath(""), resolve("app-20270110.1.log"));
+        log.append(C);
+        assertComplete(A + B + C);
+    }
 }
