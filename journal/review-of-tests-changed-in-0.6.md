@@ -16,6 +16,9 @@ It judged most by reading, and ran those that it repaired. Changes of signatures
 | `KnownSeedFailuresTest`, seed 6004 | Replaced by `LateScheduleTest.knownBug*` | It shows the clock's error of 1,560 ms without a correction. No test shows the unflagged answer any more |
 | `operator/second-reset-lowers-lost-before` | Fixed, and replaced by a case in `EarlierEventsTest` | That fails without the fix. It reads the catalog, and no answer of a real process |
 
+With the stricter `RankingInvariants`, seeds 1 to 300 passed, and 151 of 152 with repeated recoveries forced. Seed 88 failed another check, as a site stayed awaited after a
+restore. The fix for it is 99b16546: each reset raises `lost_before`.
+
 ## As strict
 
 | Test | Change | Verdict |
@@ -39,6 +42,8 @@ It judged most by reading, and ran those that it repaired. Changes of signatures
 | `TopCommandIT` | The site's `first` is 2 | Same assertions. `RankingCsvTest` has the other start |
 | `WindowExpiryTest`, `SenderMonitorTest`, `GroupStartTest` | A checked time, a store, and `/readyz` | As strict. The emptied sender file moved to `SiteServerTest` |
 | `SiteHeapTest`, `CertificateHistoryTest` | Larger heaps | They follow the lower shares |
+| `ClusterClockTest` | Dates the new ranking 10 s earlier, at the end of the outage | Stricter |
+| `NeighborLogsTest` | One glob is `old/**` | The same file. Another row keeps `old/*` |
 | `plant-bugs` | Two bugs follow their code | Both match it. They were not planted again |
 
 ## The new cases in `checks/known-bugs`
@@ -48,5 +53,6 @@ By reading, each case in `operator/` and `recovery/` exits with 1 for its sympto
 | Case | Finding |
 |---|---|
 | `rebuild-loses-all-time-gap` | Its `race.txt` accepted a fix in silence, while a lost race failed the set-up. **Repaired**: it repeats the race, and has no `race.txt` |
+| `rebuild-flags-complete-ranking` | Two new waits make the bug show. Its condition is unchanged |
 | The four with a `slow.txt` | CI does not run them, so it notices no fix |
 | Those whose symptom is a timeout | Another cause of that timeout passes too. The cases in `recovery/` have a control, which the runner does not run |
