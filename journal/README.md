@@ -129,6 +129,7 @@ revise earlier ones. The [internals](../docs/internals/architecture.md) describe
 - [A shipper that holds what it cannot prove, and a site that holds the position](shipper-table.md)
 - [What the edge pays for a log line](shipper-cost.md)
 - [Following a log across rotations](log-rotation.md)
+- [Attributing rotated files](shipper-attribution.md): names, wildcards and a model of several logs
 - [Shipping a Kafka topic](kafka.md)
 
 ## Security

@@ -18,6 +18,10 @@ datagram's bytes, because a report must survive two lost responses within 2 s.
 **Tried and dropped.** Sending an urgent frame's copy only into a backlog of 50 ms kept copies from displacing later frames in a short queue. But it left every frame above 800 bytes without a copy at 256 kbit/s, and bursts overflow such a
 queue without any copy.
 
-**Cost.** A second loss in one burst waits a round trip, unless TLS delivers it first.
+**A late report at 5% loss.** `FaultDelayTest` then failed with 2.005 s, on 100 sites with a round trip of 300 ms. I suspected the new rule, but 40 seeds showed the same tail before it: a run had a report that needed a second
+request in 6 seeds before (1 over 2 s), and in 6 after (3 over 2 s). A request and its two copies fail together with the one on TLS once in 10,000 repairs, and a run has 1,100. A third copy, only on such round trips and after
+recent loss, left 1 seed of 40.
+
+**Cost.** A second loss in one burst waits a round trip, unless TLS delivers it first. On a long, lossy link a repair takes one more request and response.
 
 **Test.** `CongestedLinkTest`, and seed 6639 in `SimulationTest`.

@@ -32,6 +32,9 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
     /** A missing frame may have been overtaken by this much, without being lost. */
     private static final long REORDERING_MS = 20;
 
+    /** Beyond this round trip, a report that needs a second request is later than 2 s. */
+    private static final long LONG_ROUND_TRIP_MS = 280;
+
     /** How long a datagram can wait behind the others of its burst. */
     static final long MAX_BURST_MS = 200;
 
@@ -201,16 +204,16 @@ public abstract sealed class LinkEnd permits CoordinatorEnd, SiteEnd {
             fallBack(nowMs);
             return;
         }
-        // While responses show that the peer is only late, requests use datagrams alone and become rarer. A frame that
-        // it has
-        // sent is not late, and a response may have repaired only a part of the gap.
+        // While responses show that the peer is only late, requests use datagrams alone and become rarer.
+        // A frame that it has sent is not late, and a response may have repaired only a part of the gap.
         boolean isFrameLost = nowMs >= getLossDeadlineMs();
         boolean usesStream = nextRequestMs == Long.MIN_VALUE || unansweredRequestCount > 0 || isFrameLost;
         long overdueMs = nowMs - Math.min(nowMs, getMissingSinceMs());
         long backoffMs = isFrameLost && unansweredRequestCount == 0 ? 0 : usesStream ? overdueMs / 2 : 2 * overdueMs;
         // The peer responds to each copy. On a long round trip, one failed request uses the whole margin of the report.
         boolean needsCopy = usesStream && (isFrameLost || isLossLikely(nowMs));
-        int copyCount = unansweredRequestCount > 0 || (needsCopy && loss.hasRecentLoss()) ? 2 : needsCopy ? 1 : 0;
+        int lossCopyCount = timeout.getRoundTripMs() > LONG_ROUND_TRIP_MS ? 3 : 2;
+        int copyCount = unansweredRequestCount > 0 ? 2 : !needsCopy ? 0 : loss.hasRecentLoss() ? lossCopyCount : 1;
         requestByDatagram(nowMs);
         sendCopies(createControl(Kind.REQUEST), copyCount, nowMs);
         nextRequestMs = Math.max(nextRequestMs, nowMs + backoffMs);
