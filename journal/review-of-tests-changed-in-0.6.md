@@ -56,3 +56,17 @@ By reading, each case in `operator/` and `recovery/` exits with 1 for its sympto
 | `rebuild-flags-complete-ranking` | Two new waits make the bug show. Its condition is unchanged |
 | The four with a `slow.txt` | CI does not run them, so it notices no fix |
 | Those whose symptom is a timeout | Another cause of that timeout passes too. The cases in `recovery/` have a control, which the runner does not run |
+
+## The last changes
+
+A second model read these, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `SimulationTest`, `plant-bugs` | The expected failures are seeds 319 and 892 instead of 224 and 905, because new fields moved every run | As strict, but the restarted session of seed 905 has no test any more |
+| `cluster-0.5.0.zip` | Has no `volatile-record-id` | As strict. It models a reboot, so no test inherits a volatile record of 0.5.0 |
+| `KafkaModelTest` | Its consumer cannot commit after the group has moved on | As a real broker behaves. Only the first member that polls hands its partitions over gracefully |
+
+Their author then traced both seeds. Seed 892 has seed 224's symptom: with locators of 4 bits, a round and a plan in each idle tick. In seed 319 the limit is 444 entries. The simulator's own
+rule asks for 360 for its two rankings, and 540 once the query runs, but the phase tests that before it starts the query. So it is the known bug of a query that takes a share of a low limit.
+With only the failing check disabled, both seeds pass to the end.
