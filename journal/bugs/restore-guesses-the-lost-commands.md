@@ -19,3 +19,6 @@
 the import publishes at the present time. The case then still failed when the only notice had gone to the site that was down.
 
 **Tests.** `RollbackTest`, the scenarios `revocation-survives-rebuild` and `rebuild-omits-reset-site`, `ImportingStateMachineTest`, `OldCoordinatorStateTest`, and the simulator's `RepeatedRecoveries`.
+
+**Still open.** In a later run, the replica that had kept running served one old answer before the restore was detected. By reading, it serves reads from its election on, and the answers are withheld only from a
+restored replica's first barrier on. `recovery/running-replica-serves-before-restore-is-detected` shows it when a read falls between the two.
